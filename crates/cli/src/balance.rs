@@ -5,8 +5,8 @@ use crate::connection::explain;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
-use client::{Client, ErrorCode, Read, ReadToken, Submission, Unknown, new_operation};
-use protocol::{AccountAction, Address, Header, NO_AUTHORIZATION};
+use client::{Client, ErrorCode, Read, ReadToken, Unknown};
+use protocol::{Address, Header};
 use serde_json::json;
 
 const EXAMPLES: &str = "\
@@ -47,17 +47,10 @@ pub fn read(gate: &Gate, address: Address, terminal: &Terminal) -> Result<Option
     read_after(async |_, _| Ok(()), gate, address, terminal)
 }
 
-/// The same, with all that was final when the call began, whatever any clock says and however far a validator lags. An operation
-/// that can only be denied gets it a block that is younger than the call.
+/// The same, with all that was final when the call began.
 pub fn read_anew(gate: &Gate, address: Address, terminal: &Terminal) -> Result<Option<Read>> {
-    let key = node::key_file::generate();
-    let nothing = new_operation(gate.genesis().network, address, key.public(), AccountAction::Close(NO_AUTHORIZATION));
-    let mark = async |client: &Client, token: &mut ReadToken| match client
-        .submit_after(nothing.sign(&key), token, gate.patience)
-        .await
-    {
-        Submission::Unknown(why) => Err(why),
-        _ => Ok(()),
+    let mark = async |client: &Client, token: &mut ReadToken| {
+        client.observe_present(gate.genesis().network, address, token, gate.patience).await
     };
     read_after(mark, gate, address, terminal)
 }

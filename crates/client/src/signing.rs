@@ -8,9 +8,13 @@ pub fn now() -> Time {
 }
 
 pub fn random_nonce() -> [u8; 16] {
-    let mut nonce = [0; 16];
-    aws_lc_rs::rand::fill(&mut nonce).expect("the system has randomness");
-    nonce
+    random()
+}
+
+pub(crate) fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
+    bytes
 }
 
 /// With a random nonce and the usual lifetime.

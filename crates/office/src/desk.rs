@@ -1,17 +1,13 @@
 //! The steps that the jobs share.
 
 use crate::{Authority, Error, Office};
-use archive::{Absence, Archive, calendar};
+use archive::{Absence, Archive};
 use client::{Read, ReadToken, Submission, Unknown, fresh, new_operation};
 use protocol::{
     AccountAction, Address, Amount, Authorization, AuthorizationKind, Control, DEPOSIT, Debit, Denial, Leg,
     OperationId, Outcome, SecretKey, Settlement, Time,
 };
 use std::time::{Duration, Instant};
-
-/// A shard makes a block at least once a second. Any longer, and it is our clock that is ahead.
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(3);
-const READ_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 pub(crate) struct Desk<'a> {
     pub office: &'a mut Office,
@@ -103,16 +99,11 @@ impl<'a> Desk<'a> {
         Ok(Proven { account, read: self.office.client.balance(account, &mut self.office.token, patience).await? })
     }
 
-    /// A reading that is dated after this call began, so that it and all later ones have what was final by then.
+    /// A reading that has what was final when this call began, as all later ones then do.
     pub async fn catch_up(&mut self, account: Address) -> Result<Proven, Error> {
-        let (began, began_at) = (Instant::now(), calendar::now());
-        loop {
-            let proven = self.read(account).await?;
-            if proven.time() >= began_at || began.elapsed() > CATCH_UP_PATIENCE {
-                return Ok(proven);
-            }
-            tokio::time::sleep(READ_AGAIN_AFTER).await;
-        }
+        let (patience, office) = (self.time_left()?, &mut *self.office);
+        office.client.observe_present(office.network, account, &mut office.token, patience).await?;
+        self.read(account).await
     }
 
     /// Q2: after a repeat, so that later readings have the first payment's credits.

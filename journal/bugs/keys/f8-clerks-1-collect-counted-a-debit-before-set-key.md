@@ -6,8 +6,8 @@
 
 **Cause.** An authorization for the account's address follows the account's key. The office saw its own key on it, and so read no debits.
 
-**Fix.** The debits are also read if the key that signs is not the one that the record names. TypeScript refuses such an authorization as `wrong-key`.
+**Fix.** The debits are also read if the key that signs is not the one that the record names. TypeScript does the same.
 
-**Tests.** `owed::collect_counts_nothing_that_the_accounts_earlier_key_…` of the command.
+**Tests.** `owed::collect_counts_nothing_that_the_accounts_earlier_key_…` of the command, and its like in `owed.test.ts`.
 
 **Cost.** One list from the archive, for such an authorization alone.

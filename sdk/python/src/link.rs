@@ -281,11 +281,11 @@ impl Link {
 
     /// From now on the token has seen all that was final in the account's shard when this call began.
     fn catch_up(&self, py: Python, account: &str, patience: Duration) -> PyResult<()> {
-        let (account, began) = (account.parse().map_err(malformed)?, client::now());
+        let account = account.parse().map_err(malformed)?;
         self.wait(py, |it| async move {
-            let shard = it.known(it.client.governances_directory().await).await?.shard_of(&account);
-            let header = it.known(client::fresh::header_after(began, &it.client, shard, patience).await).await?;
-            it.seen().learn(|seen| seen.observe_credits(shard, header.height, &[]));
+            let mut token = ReadToken::default();
+            it.known(it.client.observe_present(it.genesis.network, account, &mut token, patience).await).await?;
+            it.seen().learn(|seen| seen.merge(&token));
             Ok(())
         })
     }

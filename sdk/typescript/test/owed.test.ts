@@ -6,7 +6,7 @@ import * as sdk from "../src/index.js";
 import { eventually, PATIENT, privateLoopback } from "./processes.js";
 import { inAnHour, merchant, newKey, rider, transit } from "./transit.js";
 
-const { network, client, submit, grant, balance } = await transit({ after });
+const { network, access, client, submit, grant, balance } = await transit({ after });
 const word = (ended: sdk.Submission) => (ended.outcome === "unknown" ? ended.code : ended.outcome);
 
 test("a capture is paid once, though the rider has reconciled its key", async () => {
@@ -107,4 +107,34 @@ test("after a recovery, a key that the rider says was paid is neither repeated n
   const debit = async (idempotencyKey: string) =>
     word(await later.pay(await later.sign(mandate, { to, amount: 300n, idempotencyKey }), PATIENT));
   assert.deepEqual([await debit("ride-1"), await debit("ride-2")], ["gap", "paid"]);
+});
+
+test("f8-clerks-1: collect counts nothing that the account's earlier key paid another payee", async () => {
+  const [owner, to, friend, signer] = [rider(20), merchant(3).address, rider(4).address, newKey()];
+  const own = await grant(owner, (key) => ({ kind: "mandate", key, payees: [to, friend], limit: 3_000n }), owner);
+  const legs = [
+    { to, amount: 0n },
+    { to: friend, amount: 750n },
+  ];
+  await submit(own, { kind: "debit", legs });
+  await submit(owner, { kind: "set-key", key: signer.address, keeps: true });
+  const collecting = new sdk.Office(client, PATIENT).collect({ ...own, signer }, { to, owed: 750n });
+  await assert.rejects(collecting, { reason: "wrong-payees" });
+});
+
+test("f8-auditors-3: a refund that the ledger does not answer takes no reading for the present", async () => {
+  const [shop, payer] = [merchant(5), rider(21)];
+  const fare = await client.pay(await client.sign(payer, { to: shop.address, amount: 250n }), PATIENT);
+  assert.ok(fare.outcome === "paid");
+  // Readings come, as from a validator that is cut off, and no block does.
+  const sent: string[] = [];
+  const cutOff: typeof fetch = async (url, request) => {
+    if (!request?.body) return fetch(url, request);
+    const bytes = Buffer.from(JSON.parse(request.body as string).bytes, "base64");
+    sent.push(sdk.decode(sdk.SignedOperation, bytes).operation.action.kind);
+    throw new TypeError("fetch failed");
+  };
+  const office = new sdk.Office(new sdk.Client(client.genesis, { ...access, fetch: cutOff }), { patienceMs: 3_000 });
+  await assert.rejects(office.refund(shop, { fare: fare.receipt, amount: 250n, idempotencyKey: "a" }), sdk.Unknown);
+  assert.ok(!sent.includes("debit"));
 });

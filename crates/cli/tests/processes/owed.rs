@@ -3,7 +3,7 @@
 use crate::lost_tails::{export, open_anew, share, wallets};
 use crate::recipes::{id_of, keygen, run};
 use crate::recovery::{ARCHIVE, await_archive};
-use crate::rig::{DEADLINE, Rig};
+use crate::rig::{DEADLINE, Rig, SHARD, seats_of};
 use crate::service::Service;
 use fleet::Derived::Wallet;
 use protocol::{IdempotencyKey, Import, Imported, Row, RowSubject, ShardId, Terms, TransferId};
@@ -126,6 +126,16 @@ fn collect_counts_nothing_that_the_accounts_earlier_key_paid_another_payee() {
         let collect = format!("collect {id} --account {rider} --signer office.key --to m0 --owed 750");
         assert_eq!(run(&rig, &collect, 3)["denial"], "wrong-payees");
     }
+}
+
+/// f8-auditors-3, f8-auditors-4. An office that is cut off sees what a shard without a quorum shows: a true reading, and no new block.
+#[test]
+fn a_job_takes_no_old_reading_for_the_present() {
+    let (_archive, rig) = crate::back_office::with_archive(1);
+    let collect = format!("collect {} --account w0 --signer m0 --to m0 --owed 250", TransferId([7; 32]));
+    run(&rig, &collect, 3);
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.pause(id).unwrap());
+    rig.shell.run(&format!("{collect} --timeout 8"), 6);
 }
 
 /// U16.

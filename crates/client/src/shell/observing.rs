@@ -1,8 +1,11 @@
 //! Q2: an answer that says that something was paid, but not where its credit went, adds all that the payer's shard has sent.
 
-use crate::{AnyReceipt, Client, ReadToken, Subject, Unknown, fresh};
+use crate::{AnyReceipt, Client, ReadToken, Subject, Submission, Unknown, fresh, new_operation};
 use protocol::wire::Refusal;
-use protocol::{Address, Generation, Outcome, Route, Settlement, ShardId, Transaction, Verified};
+use protocol::{
+    AccountAction, Address, Generation, NO_AUTHORIZATION, NetworkId, Outcome, Route, SecretKey, Settlement, ShardId,
+    Transaction, Verified,
+};
 use std::time::{Duration, Instant, SystemTime};
 
 impl Client {
@@ -39,7 +42,24 @@ impl Client {
         self.observe_sent(owner, token, fresh::time_left(began, patience)).await
     }
 
-    /// The same for all of an account's payments, up to what the token has seen of its shard.
+    /// Adds all that was final in the account's shard when this call began, whatever any clock says and however far a validator
+    /// lags. An operation that can only be denied gets it a block that is younger than the call.
+    pub async fn observe_present(
+        &self,
+        network: NetworkId,
+        account: Address,
+        token: &mut ReadToken,
+        patience: Duration,
+    ) -> Result<(), Unknown> {
+        let key = SecretKey::from_seed(crate::signing::random());
+        let nothing = new_operation(network, account, key.public(), AccountAction::Close(NO_AUTHORIZATION));
+        match self.submit_after(nothing.sign(&key), token, patience).await {
+            Submission::Unknown(why) => Err(why),
+            ended => ended.receipt().map(drop).ok_or(Unknown::Stale),
+        }
+    }
+
+    /// The same as [`Self::observe`] for all of an account's payments, up to what the token has seen of its shard.
     pub async fn observe_payments_of(
         &self,
         payer: Address,

@@ -15,7 +15,7 @@ import { accountOf, idOf, type SignedOperation } from "../operation.js";
 import { type AnyReceipt, settlementOf } from "../receipt.js";
 import { type Denial, type Denied, verdictOf } from "../settlement.js";
 import type { Authority, Intent, Signatory } from "../signing.js";
-import { millisOf } from "../transfer.js";
+import { Wallet } from "../wallet.js";
 
 const PAUSE_MS = 100;
 export const DEFAULT_PATIENCE_MS = 10_000;
@@ -57,6 +57,8 @@ export interface Proven extends Balance {
 }
 
 export interface Standing extends Authorization {
+  /** C3: it was made for the account's address, under which an earlier key of the account could sign. */
+  hasChangedHands?: boolean;
   isOpen: boolean;
   /** The most that one debit could take. */
   spendable: bigint;
@@ -106,19 +108,17 @@ export class Desk {
     const owner = parseAddress(account);
     // C3: what is granted to the account's own key follows that key.
     const { key } = controlOf(owner, balance.authorizations);
-    const authorizations = balance.authorizations.map((it) => (it.key === owner ? { ...it, key } : it));
+    const follow = (it: Authorization) =>
+      it.key === owner && key !== owner ? { ...it, key, hasChangedHands: true } : it;
+    const authorizations = balance.authorizations.map(follow);
     return { ...balance, authorizations, account: owner, time: balance.reading.at.header.time };
   }
 
-  /** One that is dated after this call began, so it has all that was final by then. */
+  /** One with all that was final when this call began. An operation that can only be denied gets it a younger block. */
   async readAnew(account: Address): Promise<Proven> {
-    for (const [began, waitOut] = [Date.now(), this.waiter()]; ; ) {
-      const proven = await this.read(account);
-      if (millisOf(proven.time) >= began) return proven;
-      await waitOut(
-        new Unknown("stale", "the account's shard has made no new block, or this machine's clock is ahead"),
-      );
-    }
+    const stranger = { account, signer: new Wallet(Wallet.newSeed()) };
+    await this.submit(stranger, { kind: "close", authorization: "00".repeat(32) }, ["not-authorized"]);
+    return this.read(account);
   }
 
   /** Null unless a proven reading shows it open. It is as old as that. */

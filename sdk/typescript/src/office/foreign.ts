@@ -23,7 +23,7 @@ export async function foreignPart(
 ): Promise<bigint> {
   if (!standing) return 0n;
   const isAnothers = !isLien(standing) && standing.key !== signer.address;
-  if (!isAnothers && !hasHadAnotherKey(standing)) return 0n;
+  if (!isAnothers && !hasHadAnotherKey(standing) && !standing.hasChangedHands) return 0n;
   const [payee, own] = [parseAddress(to), [signer.address, ...ownKeys.map(parseAddress)]];
   // What the archive no longer has is counted, or deleting old days would end every such mandate.
   const all = await desk.wholeList(NEVER, (paging) =>
