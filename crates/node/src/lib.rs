@@ -65,7 +65,7 @@ pub use recovery::{Recovered, format, recover};
 pub use rereader::Unread;
 pub use shell::Waker;
 pub use store::Config as StoreConfig;
-pub use syncer::{SLOW_SYNC, SyncTimes};
+pub use syncer::{SLOW_SYNC, STUCK_SYNC, SyncTimes};
 pub use validator::Config as ValidatorConfig;
 pub use verifier::choose_verifier;
 pub use vouching::{Word, vouch};

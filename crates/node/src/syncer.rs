@@ -19,7 +19,7 @@ const SLOW_SPELL: Duration = Duration::from_millis(90);
 /// With cores to spare, nor for a write this large. Its pages and checksums take longer than a wake-up.
 const LARGE_WRITE_BYTES: usize = 32 << 10;
 /// After this the loop waits all the same. So jobs cannot pile up behind a stuck disk, and `/health` tells of it.
-const STUCK_SYNC: Duration = Duration::from_secs(1);
+pub const STUCK_SYNC: Duration = Duration::from_secs(1);
 
 /// Whether the disk is slow. On a full machine most syncs are, for want of a processor, and more wake-ups would make
 /// that worse. But there some are still quick.

@@ -82,8 +82,8 @@ pub struct Process {
     pub storage: Storage,
     pub paused: bool,
     pub syncs: node::SyncTimes,
-    /// Whether the node would have left its latest sync to another thread. False unless the run is timed.
-    pub sync_is_lent: bool,
+    /// Until when the node would leave its latest sync to another thread, and go on. Never, unless the run is timed.
+    pub sync_lent_until: Moment,
     /// The true time at which its stopwatch showed zero.
     began: Moment,
     inbox: Vec<Input>,
@@ -194,7 +194,7 @@ impl World {
         };
         self.trace.note(now, Party::Machine(index), format_args!("starts at {:?}", validator.chain().tip()));
         self.checks.observe(Seen::Started(&who, &validator));
-        let (paused, syncs, sync_is_lent, inbox, rests_until, busy_until, links) = Default::default();
+        let (paused, syncs, sync_lent_until, inbox, rests_until, busy_until, links) = Default::default();
         let mut core = Liar::new(validator, key, self.rng.u64(..));
         let machine = &mut self.machines[index];
         std::mem::swap(core.memory(), &mut machine.memory);
@@ -203,7 +203,7 @@ impl World {
             storage,
             paused,
             syncs,
-            sync_is_lent,
+            sync_lent_until,
             began: now,
             inbox,
             rests_until,
@@ -281,8 +281,8 @@ impl World {
     }
 
     pub fn run_machine(&mut self, index: usize) {
-        let syncs_block = self.mix.syncs_block && !self.machines[index].process.iter().any(|it| it.sync_is_lent);
         let (party, now, machine) = (Party::Machine(index), self.now(), &mut self.machines[index]);
+        let syncs_block = self.mix.syncs_block && !machine.process.iter().any(|it| now < it.sync_lent_until);
         let is_blocked = |process: &Process| process.paused || syncs_block && process.storage.is_syncing();
         let Some(process) = machine.process.as_mut().filter(|it| !is_blocked(it)) else { return };
         let free_at = process.rests_until.max(process.busy_until);

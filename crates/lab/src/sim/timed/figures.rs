@@ -48,6 +48,8 @@ pub struct Figures {
     /// Of the pays that got a receipt.
     pub served_wait_ms: Percentiles,
     pub given_up_ms: Percentiles,
+    /// The longest time in which some pay was waiting and none got a receipt.
+    pub longest_stop_ms: Wait,
     pub read_ms: Percentiles,
     pub credit_ms: Percentiles,
     /// From each restart to that validator's first vote.
@@ -134,6 +136,7 @@ impl World {
             wait_ms_by_op: Op::ALL.into_iter().map(of_op).filter(|(_, waits)| waits.count > 0).collect(),
             served_wait_ms: waits(&served),
             given_up_ms: Percentiles::of(pays.iter().filter(|it| it.outcome == "unknown").map(|it| it.took).collect()),
+            longest_stop_ms: longest_stop(&valid),
             read_ms: waits(&of(|op| op == Op::Read)),
             credit_ms: Percentiles::of(credits.filter(|it| window.contains(&it.0)).map(|it| it.1).collect()),
             restart_ms: Percentiles::of(restarts.iter().map(|it| it.vote_ms).collect()),
@@ -155,6 +158,24 @@ impl World {
     }
 }
 
+fn longest_stop(pays: &[&Ended]) -> Wait {
+    // A pay that is given up counts until then, and ends no stop.
+    let mut ends =
+        Vec::from_iter(pays.iter().map(|it| (it.tapped.0 + it.took.0, it.tapped.0, it.wait != Wait::FOR_EVER)));
+    ends.sort_unstable();
+    let (mut longest, mut served_at) = (0, 0);
+    let mut by_tap = Vec::from_iter(ends.iter().map(|&(_, tapped, _)| tapped));
+    // The oldest tap of those that end from each on.
+    (1..by_tap.len()).rev().for_each(|at| by_tap[at - 1] = by_tap[at - 1].min(by_tap[at]));
+    for ((ended, _, is_served), oldest) in ends.into_iter().zip(by_tap) {
+        longest = longest.max(ended - oldest.max(served_at));
+        if is_served {
+            served_at = ended;
+        }
+    }
+    Wait(longest)
+}
+
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { wait_ms, read_ms, credit_ms, restart_ms, view_changes, block_interval_ms, final_per_s, .. } = self;
@@ -164,7 +185,8 @@ impl fmt::Display for Figures {
         writeln!(f, "pays      {}; {final_per_s:.0} a second, {:.0}% fast", pays.join(", "), 100.0 * self.fast_share)?;
         writeln!(f, "wait      {wait_ms}\nreads     {read_ms}\ncredits   {credit_ms}\nrestarts  {restart_ms}")?;
         writeln!(f, "p99 of each second  {}", per_second.join(", "))?;
-        writeln!(f, "blocks    {block_interval_ms:.1} ms apart; {view_changes} view changes")?;
+        let stop = self.longest_stop_ms;
+        writeln!(f, "blocks    {block_interval_ms:.1} ms apart; {view_changes} view changes; longest stop {stop}")?;
         writeln!(f, "a fare    {}", per_fare.join(", "))?;
         match self.violations.first() {
             Some(violation) => write!(f, "VIOLATED: {violation}"),

@@ -150,8 +150,9 @@ impl World {
         let sync = timed.sync.mul_f64(0.75 + self.rng.f64() / 2.0) + timed.script.slow_disk(machine);
         let delay = timed.processors.busy_until[machine].since(self.now()) + sync;
         self.counts().into_iter().for_each(|counts| counts.syncs += 1);
-        let process = self.machines[machine].process.as_mut()?;
-        process.sync_is_lent = process.syncs.are_slow();
+        let (now, process) = (self.now(), self.machines[machine].process.as_mut()?);
+        let lent_until = if delay < node::STUCK_SYNC { Moment::NEVER } else { now + node::STUCK_SYNC };
+        process.sync_lent_until = if process.syncs.are_slow() { lent_until } else { Moment(0) };
         process.syncs.record(sync);
         Some(delay)
     }
