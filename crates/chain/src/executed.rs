@@ -153,6 +153,11 @@ impl Executed {
         self.state.rejoins.last(seat)
     }
 
+    /// Whether this block has run that transfer, or one before it that was not final when this one was executed.
+    pub fn branch_has(&self, id: &TransferId) -> bool {
+        self.branch.iter().any(|trace| trace.transfers.contains(id))
+    }
+
     /// The blocks from the child of the final `tip` up to this one. None unless it is the tip or descends from it.
     pub(crate) fn branch_above(&self, tip: BlockId) -> Option<&[Arc<Trace>]> {
         let above = &self.branch[self.branch.partition_point(|trace| trace.height() <= tip.height)..];

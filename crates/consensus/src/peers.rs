@@ -1,6 +1,7 @@
 //! What we hear of the other six. None of it is proof: it only guides timeouts, and whom to ask.
 
-use flow::RoundTrip;
+use flow::tuning::MAX_DELAY;
+use flow::{PeerDisks, RoundTrip};
 use protocol::wire::Heartbeat;
 use protocol::{Height, Moment, QUORUM, SEATS, Seat, WEAK_QUORUM};
 use std::time::Duration;
@@ -8,11 +9,8 @@ use std::time::Duration;
 /// Everyone tells everyone where it stands this often. The leader is heard much more often than that.
 pub(crate) const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// L3: a heartbeat's `ballot_ms` while its sender's disk crawls. No other is over [`flow::tuning::MAX_DELAY`].
-pub(crate) const CRAWLING_BALLOT_MS: u8 = u8::MAX;
-
 /// L3: a peer has missed a heartbeat.
-const GONE_AFTER: Duration = GOSSIP_INTERVAL.saturating_add(flow::tuning::MAX_DELAY);
+const GONE_AFTER: Duration = GOSSIP_INTERVAL.saturating_add(MAX_DELAY);
 
 /// Several round trips in a row that are this much longer than the least mean that the network itself has changed.
 const LONGER_PATH: Duration = Duration::from_millis(80);
@@ -118,7 +116,7 @@ impl Peers {
 
     pub(crate) fn time_heartbeat(&mut self, seat: Seat, heartbeat: &Heartbeat, now: Moment) {
         let peer = &mut self.0[seat.index()];
-        peer.lateness = Duration::from_millis(heartbeat.ballot_ms.into());
+        peer.lateness = flow::lateness_of_byte(heartbeat.ballot_ms);
         peer.earlier_echo = peer.to_echo.replace((heartbeat.sent_at, now)).filter(|&(at, _)| at <= heartbeat.sent_at);
         if let Some(echo) = heartbeat.echo.filter(|echo| (peer.timed_from..=now).contains(echo)) {
             let sample = now.since(echo);
@@ -154,19 +152,21 @@ impl Peers {
     pub(crate) fn lateness_of_a_quorum(&self) -> Duration {
         let mut times = self.0.map(|peer| peer.lateness);
         times.sort_unstable();
-        times[SEATS - WEAK_QUORUM]
+        times[SEATS - WEAK_QUORUM].min(MAX_DELAY)
     }
 
-    /// How many of the others say that their disks crawl, and how many more are gone.
-    pub(crate) fn crawling_and_gone(&self, others: impl Iterator<Item = Seat>, now: Moment) -> (usize, usize) {
-        let (mut crawling, mut gone) = (0, 0);
-        for peer in others.map(|seat| &self.0[seat.index()]) {
-            let crawls = peer.lateness == Duration::from_millis(CRAWLING_BALLOT_MS.into());
-            let longest_silence = if crawls { flow::tuning::CRAWLING_TIMEOUT } else { GOSSIP_INTERVAL * 3 };
-            let is_gone = peer.link_down || now.since(peer.heard_at) >= longest_silence;
-            (crawling, gone) = (crawling + usize::from(crawls && !is_gone), gone + usize::from(is_gone));
+    /// What the leader and the other `followers` say of their disks. One may be silent for as long as it syncs.
+    pub(crate) fn disks(&self, leader: Seat, followers: impl Iterator<Item = Seat>, now: Moment) -> PeerDisks {
+        let mut disks = PeerDisks { leader: self.lateness(leader), ..PeerDisks::default() };
+        for peer in followers.map(|seat| &self.0[seat.index()]) {
+            if peer.link_down || now.since(peer.heard_at) > GONE_AFTER + peer.lateness * 2 {
+                disks.followers_gone += 1;
+            } else if let Some(rank) = disks.followers.iter().position(|&slower| slower < peer.lateness) {
+                disks.followers[rank..].rotate_right(1);
+                disks.followers[rank] = peer.lateness;
+            }
         }
-        (crawling, gone)
+        disks
     }
 
     /// The most by which recent round trips to two peers, the leader apart, have exceeded the network's share.

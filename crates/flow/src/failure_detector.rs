@@ -3,7 +3,8 @@
 //! Every deadline follows from the network's round trip and from the delays that this validator has met itself, however
 //! the pacer spaces its blocks. So a machine that is slow for load grows patient, and nothing that a leader keeps back makes anyone wait longer for it.
 
-use crate::detours::Detours;
+use crate::detours::{Detours, MAX_LENIENT_ALLOWANCE};
+use crate::disks::{Disks, PeerDisks};
 use crate::peak::Peak;
 use crate::tuning::*;
 use crate::{Backoff, Pressure, TokenBucket};
@@ -54,10 +55,7 @@ pub struct FailureDetector {
     followers_delay: Duration,
     /// M8: for how long the shard's rate may hold up what we forward.
     hold_by_rate: Duration,
-    /// How many of our last syncs in a row have crawled.
-    crawling_syncs: u32,
-    /// Whether every quorum needs a disk that crawls. No other leader would then be quicker.
-    quorum_crawls: bool,
+    disks: Disks,
     /// Each block that we sign adds [`QUIET_INTERVAL`].
     blocks: TokenBucket,
     /// How far blocks had gained on that interval, at the last one.
@@ -67,14 +65,19 @@ pub struct FailureDetector {
     inclusion: Backoff,
     detours: Detours,
     view_began: Moment,
-    is_opening: bool,
+    /// Until a block of the view is final: how many rounds of ballots its leader has earned.
+    opening: Option<u32>,
     backlog_until: Moment,
+    /// The most `block_work` until then.
+    backlog_work: Duration,
     heard_at: Moment,
-    /// Until when the leader may still be sending parcels to the others.
+    /// Until when the leader may still be sending parcels, or a backlog, to the others.
     sends_until: Moment,
     progress_at: Moment,
     /// The blocks that we have signed and that are not final, oldest first.
     unfinished: VecDeque<(Height, Moment)>,
+    /// When we signed a block that ends the epoch.
+    end_signed_at: Option<Moment>,
     excused_until: Moment,
 }
 
@@ -94,8 +97,7 @@ impl FailureDetector {
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
             hold_by_rate: Duration::ZERO,
-            crawling_syncs: 0,
-            quorum_crawls: false,
+            disks: Disks::default(),
             blocks: TokenBucket::default(),
             gained: Duration::ZERO,
             // Two liars can fail two views in a row, and that says nothing about the network.
@@ -103,12 +105,14 @@ impl FailureDetector {
             inclusion: Backoff::new(FAULTS as u32, MAX_DOUBLINGS),
             detours: Detours::new(least_timeout),
             view_began: now,
-            is_opening: false,
+            opening: None,
             backlog_until: now,
+            backlog_work: Duration::ZERO,
             heard_at: now,
             sends_until: Moment(0),
             progress_at: now,
             unfinished: VecDeque::new(),
+            end_signed_at: None,
             excused_until: now,
         }
     }
@@ -140,7 +144,7 @@ impl FailureDetector {
     /// A new leader on a full machine has all the fares and slices that have waited, and is slower than its followers
     /// can tell. Its successor would have more still. It earns this with its first final block.
     fn backlog_margin(&self) -> Duration {
-        let is_new = self.progress_at < self.backlog_until && !self.is_opening;
+        let is_new = self.progress_at < self.backlog_until && self.opening.is_none();
         if is_new { self.allowance().min(LONG_TIMEOUT) * 2 } else { Duration::ZERO }
     }
 
@@ -192,7 +196,8 @@ impl FailureDetector {
     /// What a fare would often wait for us: each of our last few ballots has taken so long to reach the disk, or we keep stalling so long.
     pub fn own_lateness(&self) -> Duration {
         let stalls = if self.is_at_rate { Duration::ZERO } else { self.stalls.persistent() };
-        self.ballot_times.into_iter().min().unwrap_or_default().saturating_sub(self.block_work).max(stalls)
+        let disk = self.ballot_times.into_iter().min().unwrap_or_default().max(self.disks.own_usual());
+        disk.saturating_sub(self.block_work).max(stalls)
     }
 
     /// The longest stall of our own that is likely soon.
@@ -221,36 +226,36 @@ impl FailureDetector {
         self.is_at_rate = is_at_rate;
     }
 
-    pub fn synced(&mut self, took: Duration) {
-        self.crawling_syncs = if took < CRAWLING_SYNC { 0 } else { self.crawling_syncs.saturating_add(1) };
+    pub fn set_peer_disks(&mut self, peers: PeerDisks) {
+        self.disks.peers = peers;
     }
 
-    pub fn disk_crawls(&self) -> bool {
-        self.crawling_syncs >= 2
+    /// Says whether the others' patience depends on hearing of it.
+    pub fn synced(&mut self, took: Duration) -> bool {
+        let before = self.disks.own_usual();
+        self.disks.synced(took);
+        let (least, most) = (before.min(self.disks.own_usual()), before.max(self.disks.own_usual()));
+        most > least * 2 && most * SYNCS_PER_ROUND > self.short_timeout()
     }
 
-    /// So many peers say that their disks crawl, and so many more are `gone`. Of three, one is honest.
-    pub fn set_crawling_peers(&mut self, count: usize, gone: usize) {
-        let crawling = count + usize::from(self.disk_crawls());
-        self.quorum_crawls = gone <= FAULTS && crawling + gone >= protocol::WEAK_QUORUM;
+    /// What the disks of a quorum need for one round of ballots, whoever leads.
+    pub fn round(&self) -> Duration {
+        self.disks.of_a_quorum() * SYNCS_PER_ROUND
     }
 
-    pub fn quorum_crawls(&self) -> bool {
-        self.quorum_crawls
+    /// How many of the followers that are there a leader can do without.
+    pub fn followers_spared(&self) -> usize {
+        self.disks.spared()
     }
 
-    /// Those whose disks are quick may replace a leader that crawls. If they are too few for that, its successor would crawl too.
-    pub fn bears_with_crawling_leader(&self) -> bool {
-        self.quorum_crawls && self.disk_crawls()
+    /// A validator stands still in its first slow syncs, and in any that takes over a second (S7).
+    pub fn leaders_syncs(&self) -> Duration {
+        self.disks.of_the_leader() * 2
     }
 
     /// A leader that hangs gives us nothing to sync, so we would not learn that our disk is quick again.
     pub fn needs_sync_timed(&self, now: Moment) -> bool {
-        self.bears_with_crawling_leader() && now.since(self.heard_at) > self.silence_timeout()
-    }
-
-    fn for_disks(&self, timeout: Duration) -> Duration {
-        if self.quorum_crawls { timeout.max(CRAWLING_TIMEOUT) } else { timeout }
+        self.disks.own_last() > MAX_DELAY && now.since(self.heard_at) > self.silence_timeout()
     }
 
     /// We run `late` after we meant to. If we were paused, the leader may have been paused with us.
@@ -259,14 +264,14 @@ impl FailureDetector {
         if late > timeout / 4 && now > self.excused_until + timeout {
             self.excused_until = now + timeout / 2;
         }
-        self.delays.record(late.min(MAX_DELAY), now);
+        self.record_delay(late.min(MAX_DELAY), self.backlog_work, now);
         self.stalls.record(late.max(now.since(self.runs_by)).min(MAX_DELAY), now);
     }
 
     /// A stall shows only when we are due to run, so a busy leader always soon is.
     pub fn watch_for_stalls(&mut self, leading: bool, now: Moment) {
         let is_watched = leading && self.is_busy() && now.since(self.progress_at) < IDLE_BLOCK_INTERVAL;
-        self.runs_by = if is_watched { now + self.max_silence(Pressure::Low) } else { Moment::NEVER };
+        self.runs_by = if is_watched { now + STALL_WATCH_INTERVAL } else { Moment::NEVER };
     }
 
     pub fn runs_by(&self) -> Moment {
@@ -286,14 +291,26 @@ impl FailureDetector {
     pub fn heard_of_block(&mut self, entries: usize, now: Moment) {
         self.block_work = work_for(entries);
         let takes = LEADERS_TIME_PER_ENTRY * entries.saturating_sub(USUAL_ENTRIES) as u32;
-        self.delays.record(takes.min(LONG_TIMEOUT / DELAYS_PER_TIMEOUT), now);
+        let takes = takes.min(LONG_TIMEOUT / DELAYS_PER_TIMEOUT);
+        if now < self.backlog_until {
+            self.backlog_work = self.backlog_work.max(self.block_work);
+            self.sends_until = self.sends_until.max(now + takes * 2);
+        }
+        self.record_delay(takes, takes, now);
+    }
+
+    /// A new leader's blocks are large for the fares that have waited, and say nothing of later ones. So the part of a delay
+    /// that they `explain` earns it no longer timeout than the last leader had.
+    fn record_delay(&mut self, delay: Duration, explain: Duration, now: Moment) {
+        let rest = if now < self.backlog_until { delay.saturating_sub(explain) } else { delay };
+        self.delays.record(rest.max(delay.min(self.delays.get())), now);
     }
 
     /// G2: the leader has proposed so many bytes of parcels. It cannot cut one up, however slow its link.
     pub fn heard_of_parcels(&mut self, bytes: usize, now: Moment) {
         if bytes > 0 {
             let takes = PARCEL_PACE_PER_BYTE.mul_f64((bytes * (SEATS - 2)) as f64).min(LONG_TIMEOUT);
-            self.sends_until = now + takes;
+            self.sends_until = self.sends_until.max(now + takes);
             self.delays.record(takes / DELAYS_PER_TIMEOUT, now);
         }
     }
@@ -309,10 +326,15 @@ impl FailureDetector {
         }
     }
 
+    /// No fare can follow that block, and a leader announces its finality at once. So it gets no time for keeping that to itself.
+    pub fn signed_end_of_epoch(&mut self, now: Moment) {
+        self.end_signed_at = Some(now);
+    }
+
     /// A ballot of ours is on disk. Says how long that took, if it was timed.
     pub fn released(&mut self, now: Moment) -> Option<Duration> {
         let took = now.since(self.signed_at.take()?).min(MAX_DELAY);
-        self.delays.record(took, now);
+        self.record_delay(took, self.backlog_work, now);
         self.delays.count_ballot();
         self.stalls.record(took.saturating_sub(self.block_work), now);
         self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
@@ -321,15 +343,19 @@ impl FailureDetector {
 
     /// Later blocks stay owed from when we signed them, or a liar could let them through one at a time.
     pub fn finalized(&mut self, height: Height, now: Moment) {
+        if let Some(&(_, since)) = self.unfinished.iter().rfind(|&&(signed, _)| signed <= height) {
+            self.disks.finalized(now.since(since), now.since(self.view_began), self.least_timeout);
+        }
         self.unfinished.retain(|&(signed, _)| signed > height);
-        (self.progress_at, self.is_opening) = (now, false);
+        (self.progress_at, self.opening) = (now, None);
         self.views.relax(SETTLING_TIME, now);
         self.inclusion.relax(SETTLING_TIME, now);
     }
 
     /// We are doing the leader's work for it. Clients also go round one that waits for slow followers, as any other would.
     pub fn count_detour(&mut self, now: Moment) {
-        self.detours.count(self.worst_delay().max(self.followers_delay) * DELAYS_PER_TIMEOUT, now);
+        let allowance = self.worst_delay().max(self.followers_delay) * DELAYS_PER_TIMEOUT;
+        self.detours.count(allowance.min(MAX_LENIENT_ALLOWANCE).max(self.round()), now);
     }
 
     /// Of the fares that have just been paid, clients had `brought` some to us, and not the `others`.
@@ -339,8 +365,9 @@ impl FailureDetector {
 
     /// The leader owes nothing from before now, but for its service: it could otherwise clear that by ending epochs.
     pub fn restart_clocks(&mut self, now: Moment) {
-        (self.heard_at, self.progress_at, self.is_opening) = (now, now, false);
+        (self.heard_at, self.progress_at, self.opening) = (now, now, None);
         self.unfinished.clear();
+        self.end_signed_at = None;
     }
 
     /// Another validator leads, or the same one in a later view.
@@ -357,23 +384,34 @@ impl FailureDetector {
             Some(Duty::Inclusion) => self.inclusion.fail(now),
             Some(Duty::Service) | None => {}
         }
+        if failed != Some(Duty::Service) {
+            self.disks.view_failed();
+        }
         self.restart_clocks(now);
         self.leader_changed(now);
         // If it lives, it answers our news of the view within a round trip.
         self.heard_at = heard_at.max(now + self.timeout() / 2 - self.silence_timeout());
-        (self.view_began, self.is_opening, self.sends_until) = (now, true, Moment(0));
+        (self.view_began, self.opening, self.sends_until) = (now, Some(1), Moment(0));
+        self.backlog_work = Duration::ZERO;
         self.backlog_until = if self.is_busy() { now + SETTLING_TIME * 3 / 4 } else { now };
+    }
+
+    /// A new leader gets one round for the reports, one for the `Open`s once it has shown its start, and two for a block once
+    /// the view is open. So one that does nothing costs a single round.
+    pub fn view_advanced(&mut self, has_start: bool, is_open: bool) {
+        let earned = if is_open { 4 } else { 1 + u32::from(has_start) };
+        self.opening = self.opening.map(|_| earned);
     }
 
     /// A round trip to the leader should take no longer.
     pub fn max_round_trip(&self) -> Duration {
-        self.round_trip.usual + self.leaders_margin()
+        self.round_trip.usual + self.leaders_margin().max(self.leaders_syncs()) + self.sends_until.since(self.heard_at)
     }
 
     /// What the leader's disk or its stalls may add, time after time. Its large blocks are no excuse here: a starved leader makes those.
     pub fn max_lateness(&self) -> Duration {
         let beside_ours = (self.views.apply(self.undisturbed()) / 3).max(self.worst_stall() * DELAYS_PER_TIMEOUT);
-        if self.is_busy() { beside_ours } else { self.leaders_margin() }
+        if self.is_busy() { beside_ours } else { self.leaders_margin() }.max(self.leaders_syncs())
     }
 
     fn leaders_margin(&self) -> Duration {
@@ -385,28 +423,39 @@ impl FailureDetector {
         timeout.max(self.round_trip.least * 2 + self.followers_delay * 2)
     }
 
+    /// A timeout, or the time that a quorum needs for so many rounds of ballots.
+    fn or_rounds(&self, timeout: Duration, rounds: u32) -> Duration {
+        timeout.max((self.round_trip.least + self.round()) * rounds)
+    }
+
     /// When a fare that we forwarded at `since` must be final.
     pub fn fare_deadline(&self, since: Moment) -> Moment {
         let patience = self.for_inclusion(self.for_a_quorum(self.short_timeout())) * 2;
-        (since + patience + self.backlog_margin()).max(self.excused_until)
+        // A full window may have to empty first.
+        (since + self.or_rounds(patience, 4) + self.backlog_margin()).max(self.excused_until)
     }
 
-    /// The same for any other entry.
+    /// Whether the last block that we have signed came so late that the next could not be final by such a `deadline`.
+    pub fn was_last_chance(&self, deadline: Moment) -> bool {
+        self.unfinished.back().is_some_and(|&(_, signed_at)| signed_at + self.undisturbed() >= deadline)
+    }
+
+    /// When any other entry that we forwarded at `since` must be final.
     pub fn entry_deadline(&self, since: Moment) -> Moment {
-        (since + self.for_inclusion(self.long_timeout()) * 3).max(self.excused_until)
+        (since + self.or_rounds(self.for_inclusion(self.long_timeout()) * 3, 6)).max(self.excused_until)
     }
 
     fn for_inclusion(&self, timeout: Duration) -> Duration {
-        self.for_disks(self.inclusion.apply(timeout)).max(self.hold_by_rate)
+        self.inclusion.apply(timeout).max(self.hold_by_rate)
     }
 
     /// The duty that the leader is failing, of those that are timed here.
     pub fn verdict(&self, leading: bool, now: Moment) -> Option<Duty> {
         let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
         // What clients brought us under the last leader is paid first, and says nothing of this one.
-        let borne = self.for_a_quorum(self.timeout()) + self.backlog_margin();
+        let borne = self.or_rounds(self.for_a_quorum(self.timeout()), 2) + self.backlog_margin();
         let is_bypassed = self.detours.are_too_many(now) || self.is_busy() && self.detours.are_the_rule(borne, now);
-        overdue.or((!leading && is_bypassed && !self.quorum_crawls).then_some(Duty::Service))
+        overdue.or((!leading && is_bypassed).then_some(Duty::Service))
     }
 
     /// When there will be a verdict, if nothing happens.
@@ -418,15 +467,16 @@ impl FailureDetector {
         // A leader's own suspicion deposes it at once, so it leaves the first word to its followers.
         let (timeout, long) = (self.timeout(), self.long_timeout() * if leading { 3 } else { 1 });
         let patience = self.for_a_quorum(if leading { long } else { timeout });
-        let (patience, long) = (self.for_disks(patience), self.for_disks(long));
-        let finality = match self.unfinished.front() {
-            _ if self.is_opening => self.view_began + (patience * 3).min(self.for_a_quorum(long) * 2),
-            Some(&(_, since)) => since + patience * 2,
-            None => self.progress_at + IDLE_BLOCK_INTERVAL + long * 2,
+        let or_rounds = |timeout, rounds: u32| self.or_rounds(timeout, rounds * if leading { 3 } else { 1 });
+        let finality = match (self.opening, self.unfinished.front()) {
+            (Some(rounds), _) => self.view_began + or_rounds((patience * 3).min(self.for_a_quorum(long) * 2), rounds),
+            (None, Some(&(_, since))) => since + or_rounds(patience * 2, 2),
+            (None, None) => self.progress_at + IDLE_BLOCK_INTERVAL + or_rounds(long * 2, 2),
         };
-        let for_its_disk = if self.bears_with_crawling_leader() { CRAWLING_TIMEOUT } else { Duration::ZERO };
-        let silent_since = self.heard_at.max(self.sends_until);
-        let heartbeat = if leading { Moment::NEVER } else { silent_since + self.silence_timeout() + for_its_disk };
+        let for_the_end = or_rounds(patience * 2 - heartbeat_interval(self.least_timeout), 2);
+        let finality = self.end_signed_at.map_or(finality, |since| finality.min(since + for_the_end));
+        let silence = self.silence_timeout().max(self.leaders_syncs());
+        let heartbeat = if leading { Moment::NEVER } else { self.heard_at.max(self.sends_until) + silence };
         [(Duty::Heartbeat, heartbeat), (Duty::Finality, finality)]
             .map(|(duty, due)| (duty, (due + self.backlog_margin()).max(self.excused_until)))
     }

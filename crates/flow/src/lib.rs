@@ -2,6 +2,7 @@
 
 mod backoff;
 mod detours;
+mod disks;
 mod ewma;
 mod failure_detector;
 mod pacer;
@@ -16,6 +17,7 @@ mod token_bucket;
 pub mod tuning;
 
 pub use backoff::Backoff;
+pub use disks::{PeerDisks, lateness_of_byte, lateness_to_byte};
 pub use ewma::Ewma;
 pub use failure_detector::{Duty, FailureDetector, RoundTrip};
 pub use pacer::{Pacer, Pressure, Spacing};

@@ -11,6 +11,9 @@ pub fn throttled_interval(per_entry: Duration) -> Duration {
 /// L1: how often a validator learns how long it waits for a processor. That covers several turns of a busy one.
 pub const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 
+/// L1, L3: a busy leader is due to run this often, whatever its timeout. It sees only so much less than all of a stall.
+pub(crate) const STALL_WATCH_INTERVAL: Duration = Duration::from_millis(15);
+
 /// M2: a client's pause between two attempts grows no further, so it soon finds a shard that is back.
 pub const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
@@ -69,9 +72,5 @@ pub const SETTLING_TIME: Duration = Duration::from_secs(2);
 /// L3: up to about four seconds by default.
 pub const MAX_DOUBLINGS: u32 = 6;
 
-/// L3: a disk crawls if two syncs in a row have taken this long.
-pub const CRAWLING_SYNC: Duration = Duration::from_millis(750);
-
-/// L3: the timeout for a quorum's ballots while three disks crawl, so that no quorum does without one. A block gets two, which
-/// covers two rounds of two syncs each at [`protocol::CLOCK_TOLERANCE`]. With slower syncs, proposals are too old for a vote (L6).
-pub const CRAWLING_TIMEOUT: Duration = Duration::from_secs(15);
+/// L3: a ballot waits for the sync that is under way, and then for its own. The third is the margin.
+pub const SYNCS_PER_ROUND: u32 = 3;

@@ -1,7 +1,7 @@
 //! L3, on lists of timestamps. All times are in milliseconds.
 
 use protocol::{Height, Moment};
-use ridgeline_flow::{Duty, FailureDetector, Pressure, RoundTrip};
+use ridgeline_flow::{Duty, FailureDetector, PeerDisks, Pressure, RoundTrip};
 use std::time::Duration;
 
 fn ms(count: u64) -> Duration {
@@ -323,4 +323,83 @@ fn a_leader_that_serves_only_its_followers_soon_goes_on_a_full_machine_too() {
         detector.verdict(false, at(40))
     };
     assert_eq!([60, 200].map(verdict), [Some(Duty::Service), None]);
+}
+
+/// How long a block may take that we sign now.
+fn borne_for_a_block(follower: &mut Follower) -> u64 {
+    follower.vote(0);
+    let borne = follower.wait(true).1;
+    follower.detector.finalized(follower.height, follower.now);
+    borne
+}
+
+fn peer_disks(followers: [u64; 3], followers_gone: usize) -> PeerDisks {
+    PeerDisks { leader: ms(6_400), followers: followers.map(ms), followers_gone }
+}
+
+#[test]
+fn a_block_gets_two_rounds_of_the_slowest_disk_that_the_leader_cannot_spare() {
+    let borne = [0, 1, 2].map(|gone| {
+        let mut follower = Follower::new(20, 5);
+        follower.detector.set_peer_disks(peer_disks([6_400, 400, 1], gone));
+        borne_for_a_block(&mut follower)
+    });
+    assert_eq!(borne, [120, 2 * (20 + 3 * 400), 2 * (20 + 3 * 6_400)]);
+}
+
+#[test]
+fn a_leaders_word_for_its_own_disk_buys_it_no_silence() {
+    let mut follower = Follower::new(20, 5);
+    follower.detector.set_peer_disks(peer_disks([6_400, 1, 1], 0));
+    assert_eq!(follower.wait(false), (Duty::Heartbeat, 45));
+}
+
+#[test]
+fn after_two_failed_views_a_leader_gets_the_slowest_disks_time_until_a_quorum_has_been_quicker() {
+    let mut follower = Follower::new(20, 5);
+    follower.detector.set_peer_disks(peer_disks([800, 1, 1], 0));
+    let rounds = [(); 2].map(|()| {
+        follower.detector.view_changed(Some(Duty::Finality), follower.now, follower.now);
+        follower.detector.round()
+    });
+    assert_eq!(rounds, [ms(3), ms(2_400)]);
+    follower.follow(10, 10);
+    assert_eq!(follower.detector.round(), ms(3));
+}
+
+#[test]
+fn two_leaders_get_that_for_only_a_minute_each_since_they_may_be_the_liars() {
+    let mut follower = Follower::new(20, 5);
+    follower.detector.set_peer_disks(peer_disks([800, 1, 1], 0));
+    follower.detector.view_changed(Some(Duty::Finality), follower.now, follower.now);
+    let seconds_borne = [(); 3].map(|()| {
+        follower.detector.view_changed(Some(Duty::Finality), follower.now, follower.now);
+        (1..600).find(|_| {
+            follower.vote(0);
+            follower.now += ms(1_000);
+            follower.detector.finalized(follower.height, follower.now);
+            follower.detector.round() < ms(800)
+        })
+    });
+    assert_eq!(seconds_borne, [Some(60), Some(60), None]);
+}
+
+#[test]
+fn a_new_leader_earns_the_rounds_of_its_opening_step_by_step() {
+    let borne = [(false, false), (true, false), (true, true)].map(|(has_start, is_open)| {
+        let mut follower = Follower::new(20, 5);
+        follower.detector.set_peer_disks(peer_disks([800; 3], 0));
+        follower.detector.view_changed(None, follower.now, follower.now);
+        follower.detector.view_advanced(has_start, is_open);
+        follower.wait(true).1
+    });
+    assert_eq!(borne, [1, 2, 4].map(|rounds| rounds * (20 + 3 * 800)));
+}
+
+#[test]
+fn a_new_leaders_backlog_excuses_its_silence_and_lengthens_no_timeout() {
+    let mut follower = Follower::new(20, 5);
+    follower.detector.view_changed(None, follower.now, follower.now);
+    follower.detector.heard_of_block(1_000, follower.now);
+    assert_eq!((follower.detector.timeout(), follower.wait(false)), (ms(60), (Duty::Heartbeat, 145)));
 }

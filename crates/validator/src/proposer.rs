@@ -65,7 +65,7 @@ impl Proposer {
         clients.pool.end_grace_by(now.moment + replica.resend_interval().min(replica.timeout() / 4));
         let chain = blocks.chain();
         let parent = chain.get(&parent.hash).expect("the next parent is held");
-        let mut draft = chain.draft(parent, now.time, seat);
+        let mut draft = chain.draft(parent, replica.time_to_propose(now), seat);
         let collector = HintCollector::new(verifier);
         let (bringers, attestations) = relay.arrivals.attestations(chain, now.moment);
         let verifier = &WithAttestations::new(&collector, attestations);

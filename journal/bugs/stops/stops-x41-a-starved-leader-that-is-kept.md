@@ -5,7 +5,7 @@ Neither [allowing for the leader's stalls](../../decisions/pacing-by-the-run-que
 
 **Cause.** A leader sees a stall only from when it is due to run, and it makes itself due every quarter of its timeout. At 400 ms it so sees 35 to 58 ms of stalls that take up to 130. Its queue then counts as standing. With the default timeout it is due every 15 ms.
 
-**Open, with [a mend of one line](../../trials/stall-watch.patch):** it is due every 15 ms, whatever the timeout. That passes this test, the rest of the virtual clock's but one (below), and 300 seeds.
+**Open, with a mend of one line:** it is due every 15 ms, whatever the timeout. That passes this test, the rest of the virtual clock's but one (below), and 300 seeds.
 But the simulator's seeds have timeouts of 80 and 200 ms, so it changes their runs, and the campaigns and pinned seeds have not been played with it.
 
 Each rule, in six patterns of stalls on the virtual clock. The first pattern is the test's. The switches are in [a patch](../../trials/starved-leader-switches.patch).

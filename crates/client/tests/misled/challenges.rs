@@ -413,7 +413,7 @@ fn a_dead_standby_is_passed_over_beside_two_liars_and_a_clock_that_is_7_s_behind
 #[test]
 fn a_dead_validator_is_replaced_beside_two_liars_and_a_clock_that_is_12_s_behind() {
     let is_filled = is_seat_filled_under(network_with_two_liars(), &[(0, -4_000), (6, -12_000)]);
-    fixtures::expected_failure("clocks-x8", "the seat stays empty", || assert!(is_filled, "the seat stays empty"));
+    assert!(is_filled, "the seat stays empty");
 }
 
 /// Nothing is due before the outage. The validator dies in it, and comes back 3 s after governance has asked.

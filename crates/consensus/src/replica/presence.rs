@@ -2,7 +2,7 @@
 
 use super::Replica;
 use super::follow::MAX_UNFINAL;
-use crate::peers::{CRAWLING_BALLOT_MS, GOSSIP_INTERVAL};
+use crate::peers::GOSSIP_INTERVAL;
 use crate::restart::{Forgotten, RollCall};
 use crate::voting::Token;
 use crate::{Blocks, Note, VotingState};
@@ -144,6 +144,13 @@ impl Replica {
         }
     }
 
+    /// L3: a sync has ended.
+    pub fn synced(&mut self, took: Duration, now: Moment) {
+        if self.detector.synced(took) {
+            self.presence.greet(now);
+        }
+    }
+
     /// L3: after a stall of our own, closed links and long round trips say nothing about the leader.
     pub(super) fn notice_stall(&mut self, now: Moment) {
         self.detector.woke(now.since(self.presence.due), now);
@@ -274,11 +281,7 @@ impl Replica {
             proposal: self.follow.shown,
             sent_at: now,
             echo: self.peers.echo(seat, self.is_leader(), now),
-            ballot_ms: if self.detector.disk_crawls() {
-                CRAWLING_BALLOT_MS
-            } else {
-                self.detector.own_lateness().as_millis() as u8
-            },
+            ballot_ms: flow::lateness_to_byte(self.detector.own_lateness()),
         };
         self.send([seat], ConsensusMessage::Heartbeat(heartbeat));
     }

@@ -67,8 +67,8 @@ impl Replica {
         let called_at = self.detector.view_began() - self.detector.timeout();
         let followers_delay = self.peers.second_worst_delay(leader, called_at, now);
         self.detector.set_followers_delay(followers_delay.max(self.peers.lateness_of_a_quorum()));
-        let (crawling, gone) = self.peers.crawling_and_gone(self.others(), now);
-        self.detector.set_crawling_peers(crawling, gone);
+        self.detector.set_peer_disks(self.peers.disks(leader, self.others().filter(|&seat| seat != leader), now));
+        self.detector.view_advanced(self.change.start.is_some(), self.voting.is_open());
         let overdue = self.detector.verdict(leading, now).map(Reason::from);
         // Just after our own start, a leader that is missing may only be starting too.
         let judge_presence = !leading && now >= self.presence.active_since + self.detector.grace();
@@ -79,11 +79,13 @@ impl Replica {
         } else if self.suspects(now).any(|(seat, _)| seat == leader) || judge_presence && !self.peers.can_lead(leader) {
             Some(Reason::SteppedDown)
         } else {
-            let gone = self.peers.is_link_down(leader) || self.peers.is_quiet(leader, now) && !self.voting.is_open();
+            let is_quiet = self.peers.is_quiet(leader, now - self.detector.leaders_syncs());
+            let gone = self.peers.is_link_down(leader) || is_quiet && !self.voting.is_open();
             let slow = self.peers.is_slower_than(leader, self.detector.max_round_trip())
                 || self.peers.lateness(leader) > self.detector.max_lateness().max(self.pacer.in_queues());
-            let slow = slow && !self.detector.bears_with_crawling_leader();
-            gone.then_some(Reason::Unreachable).or(slow.then_some(Reason::Slow)).filter(|_| judge_presence)
+            let misdates = self.follow.has_refused_a_time || self.clocks.is_out(leader);
+            let reasons = [(gone, Reason::Unreachable), (misdates, Reason::Misdates), (slow, Reason::Slow)];
+            reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason)).filter(|_| judge_presence)
         };
         let hands_back = self.wishes_to_hand_back(now).then_some(Reason::HandsBack);
         self.change.conviction.or(evident).or(overdue).or(self.change.grievance).or(hands_back)

@@ -27,6 +27,8 @@ pub struct Durability {
     /// One write at a time is timed, from when it was issued.
     timed: Option<(WriteId, Moment)>,
     sync_time: Duration,
+    /// When the sync that is under way began.
+    syncs_since: Moment,
     held: VecDeque<(WriteId, Outgoing)>,
     /// The state has jumped to this height, which the log on disk does not lead to. Nothing is attested until a
     /// snapshot does.
@@ -55,6 +57,7 @@ impl Durability {
             synced_final: Height(0),
             timed: None,
             sync_time: Duration::ZERO,
+            syncs_since: Moment(0),
             held: VecDeque::new(),
             jumped_to: None,
             snapshots,
@@ -84,6 +87,9 @@ impl Durability {
             self.unwritten.push(state);
             self.issued.0 += 1;
             self.timed.get_or_insert((self.issued, now));
+            if self.unsynced.is_empty() {
+                self.syncs_since = now;
+            }
             let apart = self.unwritten.iter().map(|record| record.height).filter(|height| height.is_apart());
             let (tip, backfilled) = (blocks.chain().tip().id().height, apart.map(Height::plain).max());
             self.unsynced.push_back(Unsynced { write: self.issued, bytes, tip, backfilled });
@@ -102,8 +108,8 @@ impl Durability {
         }
     }
 
-    /// Says how long a write has taken, if one was timed.
-    pub fn on_synced(&mut self, write: WriteId, now: Moment) -> Option<Duration> {
+    /// Says how long the sync has taken, without the wait for the one before.
+    pub fn on_synced(&mut self, write: WriteId, now: Moment) -> Duration {
         self.synced = self.synced.max(write);
         let took = self.timed.take_if(|&mut (timed, _)| timed <= write).map(|(_, issued_at)| now.since(issued_at));
         // It rises slowly, so that one pause does not pass for a slow disk.
@@ -114,7 +120,7 @@ impl Durability {
         while let Some(synced) = self.unsynced.pop_front_if(|unsynced| unsynced.write <= write) {
             self.synced_final = synced.tip;
         }
-        took
+        now.since(std::mem::replace(&mut self.syncs_since, now))
     }
 
     /// Up to here, a read of the log finds every block that this process has made final, and a certificate for it.

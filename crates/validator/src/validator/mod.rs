@@ -131,7 +131,7 @@ impl Core for Validator {
                 self.server.forget(client);
             }
             Input::Synced(write) => {
-                self.durability.on_synced(write, now.moment).inspect(|&took| self.replica.detector_mut().synced(took));
+                self.replica.synced(self.durability.on_synced(write, now.moment), now.moment);
                 let synced = self.durability.synced_final();
                 self.server.on_synced(synced);
                 self.durability.snapshots.on_synced(synced, &mut self.out);

@@ -162,3 +162,20 @@ fn so_does_it_after_all_seven_have_restarted() {
     (0..3).for_each(|_| shard.wait(Duration::from_secs(20)));
     assert!(shard.status(1).leadership.leader == first);
 }
+
+/// Each new process wishes for it alone at first, since the others have learned to wait longer.
+#[test]
+fn so_does_it_if_the_others_restart_a_minute_apart() {
+    let mut shard = Shard::honest();
+    let restart = |shard: &mut Shard, seat| {
+        shard.kill(seat);
+        shard.wait(Duration::from_secs(2));
+        shard.restart(seat, shard.disk(seat));
+        (0..3).for_each(|_| shard.wait(Duration::from_secs(20)));
+    };
+    shard.wait(Duration::from_secs(1));
+    let first = shard.status(1).leadership.leader;
+    [0, 0, 6, 5, 4, 3, 2].into_iter().for_each(|seat| restart(&mut shard, seat));
+    (0..3).for_each(|_| shard.wait(Duration::from_secs(20)));
+    assert!(shard.status(1).leadership.leader == first);
+}

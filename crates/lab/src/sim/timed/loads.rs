@@ -280,6 +280,7 @@ fn a_long_overload_of_the_processors_changes_no_leader() {
     let shard = "--shards 1 --wallets 100000 --merchants 500 --rtt-ms 20 --cores 1 --gateways 4 --as-gateways";
     let figures = try_to_play(&format!("{shard} --rate 8000 --seconds 18 --from-ms 1000"), "").unwrap();
     assert!(figures.violations.is_empty() && figures.final_per_s >= 4_500.0, "{figures}");
+    assert!(figures.view_changes <= 2, "{figures}");
     expected_failure("N4", "leaders were changed", || {
         assert!(figures.view_changes == 0, "leaders were changed\n{figures}")
     });

@@ -13,12 +13,16 @@ mod limits;
 #[cfg(test)]
 mod loads;
 mod options;
+#[cfg(test)]
+mod patience;
 mod processors;
 mod script;
 #[cfg(test)]
 mod slowness;
 #[cfg(test)]
 mod starved;
+#[cfg(test)]
+mod table;
 mod taps;
 #[cfg(test)]
 mod tests;

@@ -37,6 +37,7 @@ fn no_fare_is_given_up_when_a_site_is_lost_and_the_other_five_answer_unevenly() 
 fn fares_do_not_wait_while_snapshots_are_saved_on_a_shared_disk() {
     let options = "--shards 1 --wallets 10000 --rtt-ms 20 --seconds 6 --from-ms 1000";
     let figures = figures(options, "3000,slow-disk,0,0+1+2+3+4+5+6,40 5000,slow-disk,0,faulted,0");
+    assert!(figures.view_changes == 0 && figures.wait_ms.p99.ms().unwrap() <= 200.0, "{figures}");
     expected_failure("K52", "fares wait", || {
         assert!(figures.wait_ms.p99.ms().unwrap() <= 100.0, "fares wait {}", figures.wait_ms);
     });

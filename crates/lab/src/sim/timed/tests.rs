@@ -61,11 +61,24 @@ fn slowing_every_seat_slows_every_fare() {
 
 #[test]
 fn the_first_slow_syncs_hold_up_reads_and_later_ones_do_not() {
-    let [first, later] = [500, 2000].map(|from_ms| {
-        let options = format!("--shards 1 --seconds 3 --rtt-ms 20 --set leader_timeout_ms=2000 --from-ms {from_ms}");
-        figures(&options, "1000,slow-disk,0,0+1+2+3+4+5+6,100").read_ms.max.ms().unwrap()
-    });
-    assert!(first > 60.0 && later < 30.0, "{first}, {later}");
+    // 180 reads a second, and so few fares that the leader never sleeps through any.
+    let row =
+        |n: u32| format!("{},{},w{n},w{},1\n", n * 5_000, if n.is_multiple_of(10) { "pay" } else { "read" }, n + 1);
+    let (folder, trace) = (tempfile::tempdir().unwrap(), String::from_iter((0..600).map(row)));
+    std::fs::write(folder.path().join("trace.csv"), format!("at_us,op,from,to,amount\n{trace}")).unwrap();
+    std::fs::write(folder.path().join("genesis.json"), r#"{"shards":1,"wallets":601,"merchants":1}"#).unwrap();
+    // In rush hour it does, for up to 12 ms.
+    let loads = [(format!("--workload {}", folder.path().display()), 22.0), ("--shards 1 --seconds 3".into(), 33.0)];
+    for (load, limit) in loads {
+        for seed in 1..=3 {
+            let [first, later] = [500, 2000].map(|from_ms| {
+                let options =
+                    format!("{load} --rtt-ms 20 --set leader_timeout_ms=2000 --seed {seed} --from-ms {from_ms}");
+                figures(&options, "1000,slow-disk,0,0+1+2+3+4+5+6,100").read_ms.max.ms().unwrap()
+            });
+            assert!(first > 60.0 && later < limit, "{load}, seed {seed}: {first}, {later}");
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,106 @@
+//! L3: how long the disks that a leader needs take to sync. See `journal/decisions/one-rule-for-patience.md`.
+//!
+//! Each validator times its own syncs, and says so in its heartbeats. A leader can do without two followers, so it needs
+//! the third slowest, and two liars cannot raise that. It can spare none that is gone. Liars can also promise a quick disk
+//! and never vote, which no follower sees. But once two views have failed in a row, either both liars have had their turn or
+//! an honest leader was given too little. So the next gets the time of the slowest, until a quorum has been quicker.
+
+use crate::tuning::{MAX_DELAY, SYNCS_PER_ROUND};
+use protocol::FAULTS;
+use std::time::Duration;
+
+/// A heartbeat has one byte for it. That counts ms up to [`MAX_DELAY`], and then steps that double from this one.
+const FIRST_STEP: Duration = Duration::from_millis(400);
+const LAST_EXACT: u8 = MAX_DELAY.as_millis() as u8;
+/// A liar that comes to lead after two failed views could live on its accomplice's word. So two leaders get the slowest disk's
+/// time for only so long, and a third that needs it too keeps it.
+const TRIAL: Duration = Duration::from_secs(60);
+
+/// Rounds up, as far as 6.4 s. With slower syncs, proposals are too old for a vote (L6).
+pub fn lateness_to_byte(lateness: Duration) -> u8 {
+    if lateness <= MAX_DELAY {
+        return lateness.as_millis() as u8;
+    }
+    (LAST_EXACT + 1..u8::MAX).find(|&byte| lateness <= lateness_of_byte(byte)).unwrap_or(u8::MAX)
+}
+
+pub fn lateness_of_byte(byte: u8) -> Duration {
+    match byte.checked_sub(LAST_EXACT + 1) {
+        Some(doublings) => FIRST_STEP * (1 << doublings),
+        None => Duration::from_millis(byte.into()),
+    }
+}
+
+/// What the others say of their disks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PeerDisks {
+    pub leader: Duration,
+    /// The slowest followers that are not gone, slowest first.
+    pub followers: [Duration; FAULTS + 1],
+    pub followers_gone: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Disks {
+    /// Our last two syncs, newest first.
+    own: [Duration; 2],
+    pub peers: PeerDisks,
+    failed_views: usize,
+    trials: usize,
+}
+
+impl Disks {
+    pub fn synced(&mut self, took: Duration) {
+        self.own = [took.min(lateness_of_byte(u8::MAX)), self.own[0]];
+    }
+
+    pub fn own_last(&self) -> Duration {
+        self.own[0]
+    }
+
+    /// One long sync may have been a pause.
+    pub fn own_usual(&self) -> Duration {
+        self.own[0].min(self.own[1])
+    }
+
+    /// Ours counts at once, since the others' word is slow to come. If fewer than three are so slow, the rest can change the
+    /// view without us.
+    pub fn of_a_quorum(&self) -> Duration {
+        self.peers.followers[self.spared()].max(self.own[0])
+    }
+
+    /// How many of the followers that are there a leader can do without.
+    pub fn spared(&self) -> usize {
+        if self.failed_views < FAULTS { FAULTS.saturating_sub(self.peers.followers_gone) } else { 0 }
+    }
+
+    /// A leader's own word counts only as far as its successor would be held up too.
+    pub fn of_the_leader(&self) -> Duration {
+        self.peers.leader.min(self.of_a_quorum()).max(self.own[0])
+    }
+
+    pub fn view_failed(&mut self) {
+        self.failed_views = (self.failed_views + 1).min(FAULTS);
+    }
+
+    /// A block has become final, which `took` so long after we signed it, in a view that has `lasted` so long.
+    pub fn finalized(&mut self, took: Duration, lasted: Duration, least_timeout: Duration) {
+        let slowest = self.peers.followers[0];
+        let allowed_for = self.peers.followers[FAULTS.saturating_sub(self.peers.followers_gone)];
+        let is_of_no_account = slowest <= allowed_for.max(least_timeout / (SYNCS_PER_ROUND * 2));
+        let was_done_without = took < slowest / 2 || self.failed_views < FAULTS && lasted >= TRIAL * 2;
+        if is_of_no_account || was_done_without {
+            (self.failed_views, self.trials) = (0, 0);
+        } else if self.failed_views == FAULTS && self.trials < FAULTS && lasted >= TRIAL {
+            (self.failed_views, self.trials) = (FAULTS - 1, self.trials + 1);
+        }
+    }
+}
+
+#[test]
+fn a_byte_says_no_less_than_a_disk_takes_and_no_more_than_twice_that() {
+    for lateness in (0..=6_400).map(Duration::from_millis) {
+        assert!((lateness..=lateness * 2).contains(&lateness_of_byte(lateness_to_byte(lateness))), "{lateness:?}");
+    }
+    assert_eq!(lateness_to_byte(Duration::MAX), u8::MAX);
+}
