@@ -22,6 +22,7 @@ mod index;
 mod inquiry;
 mod link;
 mod location;
+mod locked;
 mod migration;
 mod progress;
 mod query;

@@ -58,7 +58,7 @@ pub struct Housekeeper {
     /// Nothing is left to delete from before this.
     deleted_before: Mutex<Time>,
     /// On a folder that the operator has named.
-    _lock: Option<File>,
+    _lock: Option<crate::locked::Locked>,
 }
 
 impl Housekeeper {

@@ -3,6 +3,7 @@
 
 use super::keys::FORMAT;
 use super::tree::{JOURNAL, MANIFEST, TREE, Tree};
+use crate::locked::Locked;
 use crate::{Error, calendar};
 use protocol::NetworkId;
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -26,9 +27,9 @@ const WRITER_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Folder {
     pub path: PathBuf,
-    handle: File,
+    handle: Locked,
     #[cfg_attr(not(feature = "fixtures"), expect(dead_code, reason = "it holds a lock"))]
-    writer: Option<File>,
+    writer: Option<Locked>,
 }
 
 pub(super) fn failed(path: &Path) -> impl Fn(io::Error) -> Error {
@@ -55,13 +56,14 @@ fn unless_missing(result: io::Result<()>) -> io::Result<()> {
 impl Folder {
     /// With no lock.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self { path: path.into(), handle: File::open(path)?, writer: None })
+        Ok(Self { path: path.into(), handle: Locked(File::open(path)?), writer: None })
     }
 
     pub fn take_for_writing(path: &Path) -> Result<Self, Error> {
         // It shows every rider's travel.
         DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed(path))?;
-        let writer = File::options().append(true).create(true).open(path.join(WRITER)).map_err(failed(path))?;
+        let writer =
+            File::options().append(true).create(true).open(path.join(WRITER)).map(Locked).map_err(failed(path))?;
         let began = Instant::now();
         while let Err(why) = writer.try_lock() {
             match why {
@@ -78,7 +80,7 @@ impl Folder {
 
     /// Says whether it could: an archive may have it.
     pub fn take_for_reading(&self) -> bool {
-        let has_writer = File::open(self.path.join(WRITER)).is_ok_and(|it| it.try_lock_shared().is_err());
+        let has_writer = File::open(self.path.join(WRITER)).is_ok_and(|it| Locked(it).try_lock_shared().is_err());
         !has_writer && self.handle.try_lock_shared().is_ok()
     }
 

@@ -4,6 +4,7 @@ use super::row::{Cell, damaged, mistyped};
 use super::source::{Connection, Visit, in_use};
 use crate::Error;
 use crate::files::failed;
+use crate::locked::Locked;
 use rusqlite::OpenFlags;
 use rusqlite::types::ValueRef;
 use std::fs::File;
@@ -23,14 +24,14 @@ const SUM_BYTES: i64 = 8;
 pub(super) struct Sqlite {
     connection: rusqlite::Connection,
     /// Archives of earlier releases share it while they run.
-    _lock: Option<File>,
+    _lock: Option<Locked>,
 }
 
 impl Sqlite {
     pub fn open(path: &Path) -> Result<Self, Error> {
         let path = path.canonicalize().map_err(|why| Error::Unfit(format!("{}: {why}", path.display())))?;
         let beside = |suffix: &str| PathBuf::from_iter([[path.as_os_str(), suffix.as_ref()].join("".as_ref())]);
-        let lock = File::open(beside("-lock")).ok();
+        let lock = File::open(beside("-lock")).ok().map(Locked);
         lock.iter().try_for_each(|lock| lock.try_lock().map_err(|_| in_use()))?;
         if let Some(page) = File::open(&path).and_then(|file| first_bad_page(&file)).map_err(failed(&path))? {
             return Err(damaged(format!(

@@ -6,6 +6,7 @@ use super::files::*;
 use super::frame::{Draft, Frame, Head, Kind, compress};
 use super::moving::Moving;
 use super::{Entry, Record, STORE_FILE, Tip, Tips};
+use crate::locked::Locked;
 use crate::{Error, calendar, lock};
 use chain::Chain;
 use protocol::{Genesis, Height, NetworkId, ShardId, codec};
@@ -26,7 +27,7 @@ pub struct Writer {
     open: Mutex<Open>,
     synced: Mutex<Tips>,
     pub(super) moving: Mutex<Moving>,
-    _lock: File,
+    _lock: Locked,
 }
 
 struct Appended {
@@ -70,7 +71,8 @@ impl Writer {
         network: NetworkId,
         prepare: impl FnOnce(&Record) -> Result<(), Error>,
     ) -> Result<Option<Self>, Error> {
-        let guard = make_folder(folder).and_then(|()| create(&folder.join("lock"))).map_err(failure(folder))?;
+        let guard =
+            make_folder(folder).and_then(|()| create(&folder.join("lock"))).map(Locked).map_err(failure(folder))?;
         match guard.try_lock() {
             Err(TryLockError::WouldBlock) => return Ok(None),
             locked => locked.map_err(io::Error::from).map_err(failure(folder))?,
