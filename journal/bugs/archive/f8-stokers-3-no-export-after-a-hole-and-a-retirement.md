@@ -12,6 +12,8 @@ If the other shards' snapshots are older than the retirement, they are executed 
 
 **The same mistake elsewhere.** An export from an index that had stopped before a hole only warned, and called itself whole. It now reads the record too.
 
-**Tests.** `export_holes`.
+After any retirement, every export also read all segments since. It now leaves out those between a shard's end and the others' snapshots.
+
+**Tests.** `export_holes`, and `retention::a_reader_leaves_out_the_days_between_a_shards_end_and_the_others_snapshots`.
 
 **Cost.** Blocks after a hole that no snapshot follows cannot be executed, so their payments are not listed one by one.

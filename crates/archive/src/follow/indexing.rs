@@ -184,19 +184,17 @@ impl<'a> Pass<'a> {
 
     /// Threads are sent whole frames, so that a segment is fetched from the store once, and no new block waits for the store.
     fn run(&self) -> Result<(), Error> {
-        let (mut start, share) =
-            (None::<crate::record::Reader>, self.process.map_or(Share::ALL, |it| it.settings.share));
+        let (mut starts, share) = (BTreeMap::new(), self.process.map_or(Share::ALL, |it| it.settings.share));
         let slots = self.directory().committees.len();
         let known = Indexer::shards(self.database)?.into_iter().chain((1..slots).map(ShardId::from_slot));
         for shard in known.chain(self.record.shards()?).filter(|&shard| share.has(shard)) {
             let written = Indexer::written_height(self.database, shard)?;
             self.process.inspect(|it| _ = lock(&it.index.written).insert(shard, written));
             if !Indexer::has_ended(self.database, shard)? {
-                let reader = self.record.read_from(shard, Indexer::checkpoint_height(self.database, shard)?)?;
-                start = start.into_iter().chain([reader]).min_by_key(|it| it.segment());
+                starts.insert(shard, Indexer::checkpoint_height(self.database, shard)?);
             }
         }
-        let mut reader = start.map_or_else(|| self.record.read_after(None), Ok)?;
+        let mut reader = self.record.read_from_all(starts)?;
         let (first, mut looked_at) = (reader.segment(), Instant::now());
         let behind = self.record.sealed().unwrap_or_default().map_or(0, |sealed| sealed.end().saturating_sub(first));
         let folder = &self.database.index.folder;

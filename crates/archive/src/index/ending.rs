@@ -24,9 +24,7 @@ impl Archive {
         }
         let mut heights = BTreeMap::from_iter(written.iter().map(|it| (it.shard, it.height)));
         let running = written.iter().filter(|it| !it.retired);
-        let readers = running.map(|it| record.read_from(it.shard, it.height)).collect::<Result<Vec<_>, _>>()?;
-        let mut reader =
-            readers.into_iter().min_by_key(|it| it.segment()).map_or_else(|| record.read_after(None), Ok)?;
+        let mut reader = record.read_from_all(running.map(|it| (it.shard, it.height)))?;
         loop {
             let frame = match reader.next_frame() {
                 Ok(Some(frame)) => frame,

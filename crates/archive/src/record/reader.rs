@@ -5,6 +5,7 @@ use super::frame::{Frame, Kind, Position};
 use super::{Need, Record, Tips};
 use crate::Error;
 use protocol::{Height, ShardId};
+use std::collections::BTreeMap;
 
 pub struct Reader {
     record: Record,
@@ -15,6 +16,8 @@ pub struct Reader {
     file: Option<(Frames, bool)>,
     /// Of the segment's bytes.
     synced: u64,
+    /// If it reads for some shards only: the first segment that each needs.
+    starts: BTreeMap<ShardId, u64>,
 }
 
 impl Record {
@@ -53,6 +56,14 @@ impl Record {
         Ok(self.read_segment(early + u64::from(is_deleted)))
     }
 
+    /// The same for several shards. It leaves out the segments between one's end and the next one's start, which may be years.
+    pub fn read_from_all(&self, heights: impl IntoIterator<Item = (ShardId, Height)>) -> Result<Reader, Error> {
+        let start = |(shard, height)| Ok((shard, self.read_from(shard, height)?.segment()));
+        let starts = heights.into_iter().map(start).collect::<Result<BTreeMap<_, _>, Error>>()?;
+        let first = starts.values().copied().min().unwrap_or_default();
+        Ok(Reader { starts, ..self.read_segment(first) })
+    }
+
     /// Those that it had when its newest segment began.
     pub fn shards(&self) -> Result<Vec<ShardId>, Error> {
         Ok(self.newest_tips()?.into_keys().collect())
@@ -71,7 +82,7 @@ impl Record {
     }
 
     pub(super) fn read_segment(&self, segment: u64) -> Reader {
-        Reader { record: self.clone(), segment, last: None, file: None, synced: 0 }
+        Reader { record: self.clone(), segment, last: None, file: None, synced: 0, starts: BTreeMap::new() }
     }
 }
 
@@ -95,6 +106,17 @@ impl Reader {
             if frame.kind == Kind::Head {
                 let head = self.record.head_in(&frame)?;
                 self.last.map_or(Ok(()), |seal| frames.require_to_follow(&head, seal.check))?;
+                let needed =
+                    self.starts.iter().filter(|(shard, _)| !head.tips.get(shard).is_some_and(|it| it.has_ended));
+                if let Some(&next) = needed.map(|it| it.1).min().filter(|&&it| it > self.segment && self.last.is_some())
+                {
+                    (self.segment, self.last, self.synced) = (next, None, 0);
+                    continue;
+                }
+            }
+            // After a hole, filled or not, a shard's end may be recorded only much later.
+            if frame.kind == Kind::Seal && frame.has_payload() {
+                self.starts.clear();
             }
             self.last = Some(frame.position);
             match frame.kind {

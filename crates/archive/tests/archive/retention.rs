@@ -470,3 +470,20 @@ fn the_loss_of_the_oldest_kept_segments_leads_no_base_and_no_reader_into_what_is
         assert_eq!(record.read_from(SHARDS[0], height).unwrap().segment(), old.segment);
     }
 }
+
+#[test]
+fn a_reader_leaves_out_the_days_between_a_shards_end_and_the_others_snapshots() {
+    let mut years = Years::new(7, false);
+    (0..12).for_each(|number| years.live_a_day(number));
+    let record = years.writer.record();
+    let heights = SHARDS.map(|shard| (shard, record.snapshots(shard).unwrap().pop().unwrap().height));
+    let all_of = |mut reader: ridgeline_archive::record::Reader| {
+        Vec::from_iter(std::iter::from_fn(|| reader.next_frame().unwrap()))
+    };
+    let read = Vec::from_iter(all_of(record.read_from_all(heights).unwrap()).into_iter().map(|it| it.position));
+    for (shard, height) in heights {
+        let mut needed = all_of(record.read_after(None).unwrap()).into_iter();
+        assert!(needed.all(|it| it.shard != shard || it.height < height || read.contains(&it.position)));
+    }
+    assert!(read.iter().all(|it| !(4..9).contains(&it.segment)), "{read:?}");
+}
