@@ -132,7 +132,7 @@ impl Access {
     fn reload_tokens(&self) -> Result<(), BadListing> {
         let granted = |(name, token): (String, Token)| {
             let grant = Grant::of([&token.scopes[..], &self.anonymous.scopes].concat()).into();
-            (token.sha256, Caller { grant, holder: Some(name.into()), rider: None, waited: Duration::ZERO })
+            (token.sha256, Caller { grant, holder: Some(name.into()), rider: None, reserved: Duration::ZERO })
         };
         let had_tokens = !self.tokens.read().expect("nothing panics under this lock").is_empty();
         let tokens = Tokens::reload(&self.file, had_tokens || self.required[0])?;
@@ -150,7 +150,7 @@ impl Access {
 
     /// Whoever sends this `Authorization`, or none. It waits only if a signature must be checked.
     pub(crate) async fn admit(&self, authorization: Option<&[u8]>) -> Result<Caller, Refusal> {
-        let anonymous = |rider| Caller { grant: self.anonymous.clone(), holder: None, rider, waited: Duration::ZERO };
+        let anonymous = |rider| Caller { grant: self.anonymous.clone(), holder: None, rider, reserved: Duration::ZERO };
         let Some(authorization) = authorization else {
             if self.anonymous.scopes.is_empty() {
                 return Err(Refusal::because("send a token in the header `Authorization: Bearer …`"));
@@ -211,8 +211,8 @@ pub(crate) struct Caller {
     pub grant: Arc<Grant>,
     pub holder: Option<Holder>,
     pub rider: Option<Arc<Rider>>,
-    /// So much of the request's `wait_ms` has gone into learning its rights.
-    pub waited: Duration,
+    /// So much of the request's `wait_ms` goes into judging it, before and after its route.
+    pub reserved: Duration,
 }
 
 impl Caller {

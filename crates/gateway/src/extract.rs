@@ -35,7 +35,7 @@ impl FromRequestParts<Arc<Gateway>> for Asked {
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Problem> {
         let caller = Caller::from_request_parts(parts, gateway).await?;
         let (Patience(patience), Seen(token)) = (Patience::in_query(&parts.uri)?, Seen::of(request_of(parts))?);
-        Ok(Self { gateway: gateway.clone(), patience: patience.saturating_sub(caller.waited), caller, token })
+        Ok(Self { gateway: gateway.clone(), patience: patience.saturating_sub(caller.reserved), caller, token })
     }
 }
 

@@ -20,7 +20,9 @@ const MAX_LIFETIME_S: u64 = 300;
 /// Requests whose signature is being checked; and for each shard, those whose account is being read.
 const MAX_CHECKS: usize = 1024;
 /// A request that is not to wait at all, or has used up its time, still needs its account read.
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+/// A quarter of `wait_ms`, and at most this, is kept for judging the rider again after the route.
+const MAX_RESERVE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Riders {
     network: NetworkId,
@@ -115,7 +117,7 @@ impl Riders {
             return Err(refusal("its key is neither the account's present key nor an open card's"));
         }
         Arc::make_mut(&mut caller.grant).scopes.extend([Scope::Balance(Some(account)), Scope::History(Some(account))]);
-        caller.waited = began.elapsed();
+        caller.reserved = began.elapsed() + (left / 4).min(MAX_RESERVE);
         Ok(caller)
     }
 }

@@ -205,7 +205,7 @@ impl Credentials {
             grant,
             holder: Some(format!("{}@{}", claims.sub, issuer.name).into()),
             rider: None,
-            waited: Default::default(),
+            reserved: Default::default(),
         };
         let (name, id) = (claims.sub.into(), claims.jti.into());
         let device = Device { caller, issuer, name, id, issued_s: claims.iat, expiry_s: claims.exp };
