@@ -7,16 +7,25 @@ use protocol::version::LINK_VERSION;
 use protocol::{Action, Directory, Member, Rules};
 use std::time::Duration;
 
-const HELLO_PATIENCE: Duration = Duration::from_secs(5);
+/// An upgrade cannot be undone, so one that is only slow must not pass for silent. One that is down mostly refuses at once.
+const HELLO_PATIENCE: Duration = Duration::from_secs(30);
 
 impl Admin<'_> {
     /// Fails while a validator or standby is too old for an upgrade. Otherwise it warns of each that is silent.
     pub(super) async fn judge_builds(&self, action: &Action, directory: &Directory) -> Result<Vec<String>, String> {
         let Action::Upgrade { rules } = action else { return Ok(Vec::new()) };
         let (stranger, network) = (node::key_file::generate(), self.network.genesis().network);
-        let patience = HELLO_PATIENCE.min(self.patience() / 2);
+        let patience = self.timeout.map_or(HELLO_PATIENCE, |_| HELLO_PATIENCE.min(self.patience() / 2));
         let greet = async |member| {
-            let answer = tokio::time::timeout(patience, net::known_rules(&stranger, network, member)).await;
+            let ask = async {
+                loop {
+                    match net::known_rules(&stranger, network, member).await {
+                        Err(LinkError::TimedOut) => {}
+                        answer => return answer,
+                    }
+                }
+            };
+            let answer = tokio::time::timeout(patience, ask).await;
             (self.name(member, directory), answer.unwrap_or(Err(LinkError::TimedOut)))
         };
         let (mut old, mut silent) = (Vec::new(), Vec::new());

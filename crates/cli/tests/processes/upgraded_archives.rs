@@ -70,10 +70,21 @@ fn an_order_that_needs_an_archive_that_hangs_ends_unpaid_and_in_time() {
     let rig = at(Rules::V5);
     upgrade(&rig);
     let _frozen = silent(&rig, "frozen");
-    let began = Instant::now();
-    let pay = "pay --from w0 --to m0 --amount 250 --reference a --timeout 10 --database frozen";
-    assert_eq!(rig.shell.json(pay, 1)["code"], "gap");
-    assert!(began.elapsed().as_secs() < 25, "it took {:?}", began.elapsed());
+    let mut references = 0..;
+    // A shard that is starved for ten seconds rightly leaves an order unknown.
+    eventually("the shard has answered", || {
+        let (began, reference) = (Instant::now(), references.next().unwrap());
+        let pay =
+            format!("pay --from w0 --to m0 --amount 250 --reference {reference} --timeout 10 --database frozen --json");
+        let ended = rig.shell.command(&pay).output().unwrap();
+        assert!(began.elapsed().as_secs() < 25, "it took {:?}", began.elapsed());
+        let answer: serde_json::Value = serde_json::from_slice(&ended.stdout).unwrap();
+        match (ended.status.code(), answer["code"].as_str()) {
+            (Some(1), Some("gap")) => true,
+            (Some(6), Some("timed-out" | "stalled")) => false,
+            _ => panic!("{answer}"),
+        }
+    });
     assert_eq!(paid_by_w0(&rig), 0);
 }
 

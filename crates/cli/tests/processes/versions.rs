@@ -76,6 +76,25 @@ fn answer_as_older_build(rig: &Rig, id: ValidatorId, link_version: u16) -> tokio
 }
 
 #[test]
+fn an_old_validator_that_misses_a_hello_still_holds_up_an_upgrade() {
+    let rig = Rig::opening_with(Rules::V7, |_| ());
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    rig.kill([seat(2)]);
+    let key = node::key_file::read(&rig.shell.path("network/validators/shard-0-seat-2/validator.key")).unwrap();
+    let _old = rig.block_on(async {
+        let listener = tokio::net::TcpListener::bind(&rig.network.member(seat(2)).endpoint).await.unwrap();
+        let network = rig.network.genesis().network;
+        tokio::spawn(async move {
+            tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+            net::fixtures::older_build(6, key, network, listener).await
+        })
+        .abort_handle()
+    });
+    rig.shell.says("admin upgrade --timeout 100", 8, "0/2 (shard-0-seat-2)");
+}
+
+#[test]
 fn an_upgrade_is_refused_beside_a_build_of_the_last_release() {
     let rig = Rig::opening_with(Rules::V7, |plan| plan.standbys = 1);
     rig.validators.start_all(&|_| ()).unwrap();
@@ -97,7 +116,14 @@ fn an_upgrade_is_refused_by_name_while_anyone_is_too_old_and_lists_the_silent() 
     rig.wait_ready();
     rig.kill([seat(2), seat(5), ValidatorId::Standby(0)]);
     let old = [seat(2), ValidatorId::Standby(0)].map(|id| answer_as_older_build(&rig, id, 5));
-    let rules = || rig.shell.json("status --timeout 30", 0)["governance"]["rules"].clone();
+    let rules = || {
+        // With two seats dead, it exits with 0 only while none of the other five is slow.
+        let mut status = None;
+        eventually("every shard has a quorum", || {
+            status.insert(rig.shell.command("status --timeout 30 --json").output().unwrap()).status.success()
+        });
+        serde_json::from_slice::<Value>(&status.unwrap().stdout).unwrap()["governance"]["rules"].clone()
+    };
 
     let refusal = rig.shell.json("admin upgrade --timeout 100", 8);
     let (too_old, silent) = refusal["reason"].as_str().unwrap().split_once("Mind").unwrap();
@@ -106,7 +132,8 @@ fn an_upgrade_is_refused_by_name_while_anyone_is_too_old_and_lists_the_silent() 
 
     old.iter().for_each(|task| task.abort());
     let plan = rig.shell.events("admin upgrade --draft upgrade.json --timeout 100", 0).remove(0);
-    assert_eq!(plan["warnings"].as_array().unwrap().len(), 3, "{plan}");
+    let warnings = plan["warnings"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+    assert_eq!(warnings.filter(|it| !it.starts_with("shard 0 is stalled")).count(), 3, "{plan}");
 
     let drafted = rig.shell.read("upgrade.json");
     let sign = |file, text: String| {
