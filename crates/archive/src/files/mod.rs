@@ -56,23 +56,21 @@ pub fn make_folder(path: &Path) -> Result<(), Error> {
     let path = &std::path::absolute(path).map_err(failed(path))?;
     let new = path.ancestors().take_while(|it| !it.exists()).count();
     std::fs::DirBuilder::new().recursive(true).mode(0o750).create(path).map_err(failed(path))?;
-    path.ancestors()
-        .take(new)
-        .try_for_each(|it| let_group(0o050, &std::fs::File::open(it).map_err(failed(it))?).map_err(failed(it)))?;
+    path.ancestors().take(new).for_each(|it| let_group(0o050, it));
     path.ancestors().skip(1).take(new).try_for_each(sync)
 }
 
 /// One that analysts read. They are of the archive's group, whatever its umask.
 pub fn create_file(path: &Path) -> std::io::Result<std::fs::File> {
-    let file = std::fs::File::create(path)?;
-    let_group(0o040, &file).map(|()| file)
+    std::fs::File::create(path).inspect(|_| let_group(0o040, path))
 }
 
-fn let_group(bits: u32, file: &std::fs::File) -> std::io::Result<()> {
+/// A mount whose modes are fixed refuses this, and that must not stop the archive.
+fn let_group(bits: u32, path: &Path) {
     use std::os::unix::fs::PermissionsExt;
-    match file.metadata()?.permissions().mode() {
-        mode if mode & bits == bits => Ok(()),
-        mode => file.set_permissions(std::fs::Permissions::from_mode(mode | bits)),
+    let wider = path.metadata().map(|it| std::fs::Permissions::from_mode(it.permissions().mode() | bits));
+    if let Err(why) = wider.and_then(|it| std::fs::set_permissions(path, it)) {
+        tracing::debug!("cannot let the group read {}: {why}", path.display());
     }
 }
 
