@@ -100,7 +100,7 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
         check_start(reader, &days, terminal);
         let (archive, token) = (reader.archive.clone().accepting_lag(args.period.so_far), reader.gate.token()?);
         let mut statement = reader.patiently(|| archive.statement(account, calendar::span_of(&days), &token))?;
-        let is_checked = reader.check_end(statement.newest(), reader.time_left())?;
+        let unchecked = reader.check_end(statement.newest(), reader.time_left())?;
         let mut piece = reader.patiently(|| statement.next_as(layout))?;
         reader.remember(statement.token())?;
         while let Some(text) = piece {
@@ -111,7 +111,7 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
                 anyhow::Ok(next?)
             })?;
         }
-        Ok(verdict(is_checked, terminal))
+        Ok(verdict(unchecked, terminal))
     })
 }
 
@@ -150,10 +150,10 @@ pub fn totals(args: TotalsArgs, terminal: &Terminal) -> Result<Code> {
             let archive = reader.archive.clone().accepting_lag(args.period.so_far);
             let mut totals = archive.totals(account, days, grouping, &reader.gate.token()?);
             while !reader.patiently(|| totals.advance())? {}
-            let is_checked = reader.check_end(totals.newest(), reader.time_left())?;
+            let unchecked = reader.check_end(totals.newest(), reader.time_left())?;
             reader.remember(totals.token())?;
             stdout().write_all(totals.into_text(layout(terminal)).as_bytes())?;
-            Ok(verdict(is_checked, terminal))
+            Ok(verdict(unchecked, terminal))
         }
     })
 }

@@ -1,7 +1,7 @@
 //! The archive behind a gateway, for whoever has a credential and nothing else of the network.
 
 use super::OWN_FOLDER;
-use super::shown::{ShownPage, verdict, warn_of_start};
+use super::shown::{ShownPage, Unchecked, verdict, warn_of_start};
 use super::source::is_behind;
 use crate::gate::GateArgs;
 use crate::terminal::{Code, Terminal};
@@ -261,7 +261,7 @@ impl Remote {
             line.is_empty() && ends_a_day(&String::from_utf8_lossy(&last)),
             cut(std::io::ErrorKind::UnexpectedEof.into())
         );
-        Ok(verdict(header("unchecked") == Some("false"), terminal))
+        Ok(verdict((header("unchecked") != Some("false")).then_some(Unchecked::ByGateway), terminal))
     }
 }
 

@@ -7,15 +7,37 @@ use protocol::Time;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::fmt::{self, Display};
 
-const UNCHECKED: &str = "the newest movement was not checked against a proven balance, since the validators did \
-                             not answer, or the archive lags; or the oldest was not, since the archive lacks the balance before it";
+/// Why an end of an answer may lack something.
+#[derive(Clone, Copy, Default)]
+pub enum Unchecked {
+    NoAccess,
+    ValidatorsSilent,
+    ArchiveLags,
+    NoOpening,
+    /// A gateway does not say why.
+    #[default]
+    ByGateway,
+}
+
+impl Display for Unchecked {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (end, why) = match self {
+            Self::NoAccess => ("the newest", "this folder cannot connect to the validators. Give it an access.key"),
+            Self::ValidatorsSilent => ("the newest", "the validators did not answer"),
+            Self::ArchiveLags => ("the newest", "the archive lags"),
+            Self::NoOpening => ("the oldest", "the archive lacks the balance before it"),
+            Self::ByGateway => {
+                ("the newest or the oldest", "the gateway could not do that. Ask again, or ask its operator")
+            }
+        };
+        write!(f, "{end} movement was not checked against a proven balance, since {why}")
+    }
+}
 
 /// Of an answer that is printed whole. Only one whose ends were checked is a success.
-pub fn verdict(is_checked: bool, terminal: &Terminal) -> Code {
-    if is_checked {
-        return Code::Done;
-    }
-    terminal.warn(UNCHECKED);
+pub fn verdict(unchecked: Option<Unchecked>, terminal: &Terminal) -> Code {
+    let Some(why) = unchecked else { return Code::Done };
+    terminal.warn(why);
     Code::Unknown
 }
 
@@ -31,10 +53,12 @@ pub struct ShownPage<T> {
     pub whole_since: Option<String>,
     pub behind: bool,
     pub unchecked: bool,
+    #[serde(skip)]
+    why_unchecked: Unchecked,
 }
 
 impl<T: Serialize + Display> ShownPage<T> {
-    pub fn of<'a, A>(page: &'a Page<A>, is_checked: bool) -> Self
+    pub fn of<'a, A>(page: &'a Page<A>, unchecked: Option<Unchecked>) -> Self
     where
         T: From<&'a A>,
     {
@@ -44,7 +68,8 @@ impl<T: Serialize + Display> ShownPage<T> {
             as_of: calendar::show(page.freshness.as_of),
             whole_since: page.freshness.whole_since.map(calendar::show),
             behind: page.freshness.is_behind(),
-            unchecked: !is_checked,
+            unchecked: unchecked.is_some(),
+            why_unchecked: unchecked.unwrap_or_default(),
         }
     }
 
@@ -77,7 +102,7 @@ impl<T: Serialize + Display> ShownPage<T> {
             warn_of_start(since, terminal);
         }
         if self.unchecked {
-            terminal.warn(UNCHECKED);
+            terminal.warn(self.why_unchecked);
         }
     }
 }
@@ -186,6 +211,7 @@ mod tests {
                 whole_since: since.map(calendar::show),
                 behind,
                 unchecked: false,
+                why_unchecked: Unchecked::default(),
             };
             assert_eq!(page.is_whole(opened).unwrap(), is_whole, "{since:?} {next:?} {behind}");
         }

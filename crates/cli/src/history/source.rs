@@ -1,7 +1,7 @@
 //! Where the commands get an archive's answers: from its database, or through a gateway.
 
 use super::remote::{Problem, Query, Remote, RemoteArgs};
-use super::shown::{ShownMovement, ShownPage, ShownTransfer};
+use super::shown::{ShownMovement, ShownPage, ShownTransfer, Unchecked};
 use crate::accounts::Account;
 use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
@@ -99,9 +99,9 @@ impl<'a> Source<'a> {
             Self::Database(reader @ Reader { archive, gate, .. }) => {
                 let token = gate.token()?;
                 let (page, seen) = reader.patiently(|| archive.history_and_token(account, before, limit, &token))?;
-                let is_checked = reader.check_end(page.newest, reader.time_left())?;
+                let unchecked = reader.check_end(page.newest, reader.time_left())?;
                 reader.remember(&seen)?;
-                Ok(ShownPage::of(&page, is_checked))
+                Ok(ShownPage::of(&page, unchecked))
             }
         }
     }
@@ -123,7 +123,7 @@ impl<'a> Source<'a> {
                 let token = gate.token()?;
                 let page = reader.patiently(|| archive.search(party, reference, before, limit, &token))?;
                 reader.remember(&reader.patiently(|| archive.token_of_transfers(&page.items))?)?;
-                Ok(ShownPage::of(&page, true))
+                Ok(ShownPage::of(&page, None))
             }
         }
     }
@@ -146,7 +146,7 @@ impl<'a> Source<'a> {
                     reader.check_end(page.newest, PROOF_PATIENCE.min(reader.gate.patience))?;
                     *next_check = Instant::now() + CHECK_INTERVAL;
                 }
-                Ok(ShownPage::of(&page, true))
+                Ok(ShownPage::of(&page, None))
             }
         }
     }
@@ -233,16 +233,17 @@ impl Reader {
         self.gate.patience.saturating_sub(self.began.elapsed()).max(archive::MIN_PATIENCE)
     }
 
-    /// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
-    pub fn check_end(&self, newest: Option<Newest>, patience: Duration) -> Result<bool, Error> {
-        let Some(newest) = newest else { return Ok(true) };
+    /// None if the ends of an answer are known to lack nothing.
+    pub fn check_end(&self, newest: Option<Newest>, patience: Duration) -> Result<Option<Unchecked>, Error> {
+        let Some(newest) = newest else { return Ok(None) };
         let asked_at = Instant::now();
         // What the archive has can be read without an access key.
         let proof = self.gate.connected(async |client| newest.ask_validators(&client, patience).await);
-        let Ok(Some(proven)) = proof else { return Ok(false) };
+        let Ok(proof) = proof else { return Ok(Some(Unchecked::NoAccess)) };
+        let Some(proven) = proof else { return Ok(Some(Unchecked::ValidatorsSilent)) };
         match patiently(patience.saturating_sub(asked_at.elapsed()), || self.archive.check_newest(&newest, &proven)) {
-            Err(why) if why.is_too_soon() => Ok(false),
-            checked => checked.map(|()| newest.is_start_checked(&proven)),
+            Err(why) if why.is_too_soon() => Ok(Some(Unchecked::ArchiveLags)),
+            checked => checked.map(|()| (!newest.is_start_checked(&proven)).then_some(Unchecked::NoOpening)),
         }
     }
 

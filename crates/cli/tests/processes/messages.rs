@@ -3,7 +3,7 @@
 use crate::credentials::new_issuer;
 use crate::history::wait_for_archive;
 use crate::monitoring::Monitored;
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, SHARD, eventually, seats_of};
 use crate::service::{Service, add_token, gateway};
 use crate::shell::{BINARY, Shell};
 use fleet::Derived::{Merchant, Wallet};
@@ -61,6 +61,18 @@ fn a_question_is_unknown_while_the_index_is_made_again() {
     archive.stop();
     rig.shell.write("network/archive.index/rebuilding", "");
     rig.shell.says("history w0 --timeout 1", 6, "being made again");
+}
+
+#[test]
+fn a_list_that_is_unchecked_names_its_one_cause() {
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
+    rig.shell.json("pay --from w0 --to m0 --amount 5 --timeout 100", 0);
+    eventually("it is archived", || rig.shell.command("history m0").output().unwrap().status.success());
+    rig.kill(seats_of(SHARD));
+    rig.shell.says("history m0 --timeout 1", 6, "since the validators did not answer\n");
+    fs::remove_file(rig.shell.path("network/access.key")).unwrap();
+    rig.shell.says("history m0 --timeout 1", 6, "Give it an access.key\n");
 }
 
 #[test]
