@@ -1,8 +1,10 @@
 """The example topology under a real Prometheus: no alert while it is well, and the right ones for each fault."""
+import base64
 import json
 import re
 import shutil
 import ssl
+import sys
 import urllib.parse
 import urllib.request
 from contextlib import suppress
@@ -17,9 +19,9 @@ ALWAYS = {"ArchiveNotApart"}
 OF_THE_MACHINE = {"DiskFilling", "FastPathLost"}
 # Their faults take a liar, a load, a wrong clock, a bad disk or days. alerts.test.yml has them, and monitoring.rs their metrics.
 NOT_STAGED = {
-    *("ValidatorLied", "ShardSlow", "ShardOverloaded", "LeadersKeepChanging", "BacklogHigh", "FaresSlow", "FaresUnknown"),
-    *("GatewayFull", "HandshakesShed", "AccessKeyFull", "ShardHasWrongTime", "ShardRolledBack", "DiskFull", "SnapshotsFailing"),
-    *("HistoryFileDamaged", "HistoryNotDeleted", "OrderStuck", "RevocationsExpire", "RevocationsAboutToExpire", "TooFewArchives"),
+    *("ValidatorLied", "ShardSlow", "ShardOverloaded", "LeadersKeepChanging", "BacklogHigh", "GatewayFull", "HandshakesShed"),
+    *("AccessKeyFull", "ShardHasWrongTime", "ShardRolledBack", "SnapshotsFailing", "HistoryFileDamaged", "HistoryNotDeleted"),
+    *("OrderStuck", "TooFewArchives"),
 }
 
 
@@ -30,6 +32,11 @@ def get(url, **request):
     with suppress(OSError), opener.open(urllib.request.Request(url, **request), timeout=30) as response:
         return response.read().decode()
     return None
+
+
+def post(url, token, body):
+    """Only what the server counts of it matters."""
+    get(url, data=body.encode(), headers={"Authorization": f"Bearer {token}", "Read-Token": "none"})
 
 
 class Prometheus:
@@ -104,21 +111,14 @@ def faults_in_shards_and_services(network, prometheus):
         shutil.rmtree(network.memory_of(name))
         network.start(name)
 
+    config = stage.folder / network.units["shard-3-seat-6"][0] / "validators/shard-3-seat-6/node.toml"
+    config.write_text(re.sub(r"min_free_bytes = \d+", f"min_free_bytes = {2**60}", config.read_text()))
+    network.kill("shard-3-seat-6")
+    network.start("shard-3-seat-6")
+
     network.kill("front-2", "archive-2")
-    network.certify("front-1", days=1)
-    issuer = ["credential", "new-issuer", "metro", "--revocations", f"http://{network.hosts['desk']}:9091/revoked.jwt"]
-    stage.ridgeline(*issuer, "--dir", "front-1")
-    (stage.folder / "front-1/tokens.json").write_text("{")
-    token = stage.ridgeline("token", "add", "gate", "--scope", "pay", "--dir", REFUNDS)[0]["token"]
-
-    def is_stuck():
-        headers = {"Authorization": f"Bearer {token}", "Read-Token": "none"}
-        get(f"https://{network.hosts[REFUNDS]}:8445/v1/unused-fares", data=b'{"bytes": ""}', headers=headers)
-        return 'outcome="stuck"} 0' not in (get(f"http://{network.hosts[REFUNDS]}:8446/metrics") or 'outcome="stuck"} 0')
-
-    eventually("a report with the wrong token is counted", is_stuck)
-    prometheus.raises(("RefundsStuck", firing))
-    network.kill(REFUNDS)
+    faults_of_a_gateway(network, prometheus)
+    faults_of_the_refund_service(network, prometheus)
 
     prometheus.raises(
         ("GovernancePaused", ""),
@@ -138,6 +138,9 @@ def faults_in_shards_and_services(network, prometheus):
         ("CertificateExpires", f'instance="{network.hosts["front-1"]}", {firing}'),
         ("RevocationsStale", firing),
         ("TokensUnreadable", firing),
+        ("RevocationsExpire", firing),
+        ("RevocationsAboutToExpire", firing),
+        ("DiskFull", f'instance="shard-3-seat-6", {firing}'),
         ("RefundServiceDown", ""),
     )
     prometheus.until("all that run answer meanwhile", "up == 1", lambda found: len(found) == len(network.running))
@@ -151,6 +154,35 @@ def faults_in_shards_and_services(network, prometheus):
     network.admin("reopen")
     of_shards = ["ShardRefusesTransfers", "ShardOneFailureFromStopping", "ShardHasNoQuorum", "ShardStalled", "MusterWaits"]
     prometheus.ends("those pages end", [*of_shards, "TokensUnreadable"])
+
+
+def faults_of_a_gateway(network, prometheus):
+    stage, desk = network.stage, network.hosts["desk"]
+    token = stage.ridgeline("token", "add", "gate", "--scope", "pay", "--dir", "front-1")[0]["token"]
+    network.certify("front-1", days=1)
+    # One issuer's server is down, and the other's list is about to expire.
+    for name, port in ("down", 9091), ("brief", 9092):
+        issuer = [name, "--issuer", name, "--revocations", f"http://{desk}:{port}/revoked.jwt", "--list-valid-for", "1day"]
+        stage.ridgeline("credential", "new-issuer", *issuer, "--dir", "front-1")
+    stage.start("lists", sys.executable, "-m", "http.server", "--bind", desk, "--directory", "brief/public", 9092)
+
+    # The network is suspended, so this fare gets no receipt.
+    fare = ["--from", "desk/rider.key", "--to", network.merchant, "--amount", 1, "--save-transfer", "fare.json"]
+    stage.run(stage.binary, "pay", *fare, "--timeout", 1, "--dir", "desk", fails=True)
+    signed = bytes.fromhex(json.loads((stage.folder / "fare.json").read_text())["signed"])
+    body = json.dumps({"bytes": base64.b64encode(signed).decode()})
+    url = f"https://{network.hosts['front-1']}:8443/v1/transfers?wait_ms=600"
+    eventually("riders wait in vain", lambda: post(url, token, body) or prometheus.query('ALERTS{alertname="FaresSlow"}'))
+    prometheus.raises(("FaresSlow", ""), ("FaresUnknown", ""))
+    (stage.folder / "front-1/tokens.json").write_text("{")
+
+
+def faults_of_the_refund_service(network, prometheus):
+    wrong = network.stage.ridgeline("token", "add", "gate", "--scope", "pay", "--dir", REFUNDS)[0]["token"]
+    url, stuck = f"https://{network.hosts[REFUNDS]}:8445/v1/unused-fares", 'ALERTS{alertname="RefundsStuck"}'
+    eventually("reports with the wrong token are counted", lambda: post(url, wrong, '{"bytes": ""}') or prometheus.query(stuck))
+    prometheus.raises(("RefundsStuck", 'alertstate="firing"'))
+    network.kill(REFUNDS)
 
 
 def endpoint_of(validator, stage):
