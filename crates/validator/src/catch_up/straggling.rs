@@ -29,7 +29,7 @@ const MAX_REST_AFTER_PARTS: Duration = Duration::from_millis(500);
 const MIN_SPEED: f64 = 5.0;
 /// ...and once more for each such span that we are behind.
 const LAG_PER_SPEED: Duration = Duration::from_secs(60);
-/// An answer that has queued for processors adds this many times that to the rest, until the speed is halved.
+/// An answer that has queued for processors adds this many times that to the rest, until the speed is a third.
 const REST_PER_DELAY: u32 = 16;
 
 #[derive(Default)]
@@ -168,7 +168,7 @@ impl Straggling {
         let speed = MIN_SPEED + lag.div_duration_f64(LAG_PER_SPEED);
         let rest = REST_PER_BYTE_OF_BLOCKS.mul_f64(bytes as f64 * self.restraint);
         let (unhindered, delay) = (span.div_f64(speed), now.since(asked_at + self.round_trip));
-        self.rests_until = (now + rest).min(asked_at + unhindered + unhindered.min(delay * REST_PER_DELAY));
+        self.rests_until = (now + rest).min(asked_at + unhindered + (unhindered * 2).min(delay * REST_PER_DELAY));
     }
 
     /// Says for how much longer we now rest.
@@ -191,7 +191,7 @@ impl Straggling {
 }
 
 #[test]
-fn a_straggler_goes_at_five_times_its_shards_speed_and_at_half_of_that_while_answers_queue() {
+fn a_straggler_goes_at_five_times_its_shards_speed_and_at_a_third_of_that_while_answers_queue() {
     let next_asks_after_ms = |(gently, lag_s, queued_ms)| {
         let (mut straggling, span) = (Straggling::new(gently, 0), Duration::from_secs(1));
         let answered_at = Moment(0) + Duration::from_millis(queued_ms);
@@ -199,5 +199,5 @@ fn a_straggler_goes_at_five_times_its_shards_speed_and_at_half_of_that_while_ans
         straggling.rests_until().0 / 1_000
     };
     let cases = [(false, 0, 0), (true, 0, 0), (true, 300, 0), (true, 0, 5), (true, 0, 50)];
-    assert_eq!(cases.map(next_asks_after_ms), [0, 200, 100, 280, 400]);
+    assert_eq!(cases.map(next_asks_after_ms), [0, 200, 100, 280, 600]);
 }
