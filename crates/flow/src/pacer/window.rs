@@ -30,9 +30,10 @@ pub(super) struct Window {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Probe {
-    /// It may queue behind what the two slowest followers still have to do, so only the second counts.
+    /// It may queue behind what the two slowest followers still have to do, so it does not count.
     First,
-    Second,
+    /// The last one took so long.
+    After(Duration),
 }
 
 impl Default for Window {
@@ -101,14 +102,17 @@ impl Window {
     fn probed(&mut self, probe: Probe, took: Duration) {
         let aim = self.aim();
         self.probe = None;
-        if probe == Probe::First {
-            self.probe = Some(Probe::Second);
-        } else if took <= (self.unloaded + aim) / 2 {
-            (self.before_cuts, self.unloaded) = (self.limit, took.min((self.unloaded + took) / 2));
-        } else {
-            // The delay is not of our making, and the same rate now needs a larger window.
-            self.unloaded = took;
-            self.raise_to((self.before_cuts as f64 * self.aim().div_duration_f64(aim)) as usize);
+        match probe {
+            Probe::After(_) if took <= (self.unloaded + aim) / 2 => {
+                (self.before_cuts, self.unloaded) = (self.limit, took.min((self.unloaded + took) / 2));
+            }
+            Probe::After(last) if took * 2 > last => {
+                // The delay is not of our making, and the same rate now needs a larger window.
+                self.unloaded = took;
+                self.raise_to((self.before_cuts as f64 * self.aim().div_duration_f64(aim)) as usize);
+            }
+            // One that took half as long as the last met a queue that is still draining, such as receipts on a full link.
+            Probe::First | Probe::After(_) => self.probe = Some(Probe::After(took)),
         }
     }
 
