@@ -43,9 +43,9 @@ impl Leader {
         leader
     }
 
-    /// The interval, and whether any number of clients get ballots.
-    fn decisions(&self) -> (u128, bool) {
-        (self.pacer.interval().as_millis(), self.pacer.max_subscribers() == usize::MAX)
+    /// The interval, and how many clients get ballots if none has lately.
+    fn decisions(&self) -> (u128, usize) {
+        (self.pacer.interval().as_millis(), self.pacer.max_subscribers(self.now))
     }
 
     /// The window after so many blocks that are as full as it allows.
@@ -61,7 +61,7 @@ impl Leader {
 #[test]
 fn a_busier_disk_gets_fewer_blocks_and_fewer_packets() {
     let decisions = [1, 6, 12, 24].map(|late| Leader::after(20, 10, [late; 6], late).decisions());
-    assert_eq!(decisions, [(5, true), (13, true), (31, false), (60, false)]);
+    assert_eq!(decisions, [(5, 48), (13, 12), (31, 6), (60, 6)]);
 }
 
 #[test]
@@ -71,8 +71,18 @@ fn so_do_busier_processors_however_quick_the_disk() {
         (0..100).for_each(|_| leader.pacer.queued(Duration::from_micros(queued_us)));
         (leader.decisions(), leader.pacer.pressure(), (leader.pacer.restraint() * 100.0) as u32)
     });
-    let (low, moderate) = (((5, true), Pressure::Low, 0), ((12, false), Pressure::Moderate, 54));
-    assert_eq!(decisions, [low, moderate, ((44, false), Pressure::High, 100), ((60, false), Pressure::High, 100)]);
+    let (low, moderate) = (((10, 44), Pressure::Low, 0), ((20, 12), Pressure::Moderate, 54));
+    assert_eq!(decisions, [low, moderate, ((44, 6), Pressure::High, 100), ((60, 6), Pressure::High, 100)]);
+}
+
+#[test]
+fn a_short_wait_for_a_processor_spaces_blocks_by_up_to_a_round_trip() {
+    let intervals = [1, 14, 20, 60].map(|round_trip| {
+        let mut pacer = Leader::after(round_trip, 10, [0; 6], 0).pacer;
+        (0..200).for_each(|_| pacer.queued(Duration::from_micros(190)));
+        pacer.interval().as_millis()
+    });
+    assert_eq!(intervals, [7, 14, 20, 20]);
 }
 
 #[test]
@@ -112,12 +122,27 @@ fn a_steady_sync_a_large_block_and_one_slow_round_are_no_congestion() {
     let (mut steady, mut once_slow) = (Leader::new(20), Leader::after(20, 10, [0; 6], 0));
     (0..400).for_each(|_| steady.round(10, [70; 6]));
     once_slow.round(10, [90; 6]);
-    assert_eq!([steady, Leader::after(20, 200, [4; 6], 0), once_slow].map(|it| it.decisions()), [(5, true); 3]);
+    assert_eq!([steady, Leader::after(20, 200, [4; 6], 0), once_slow].map(|it| it.decisions()), [(5, 48); 3]);
 }
 
 #[test]
 fn a_window_of_blocks_lasts_two_round_trips_and_a_near_network_needs_no_direct_ballots() {
-    assert_eq!([60, 1].map(|it| Leader::after(it, 10, [0; 6], 0).decisions()), [(15, true), (4, false)]);
+    assert_eq!([60, 1].map(|it| Leader::after(it, 10, [0; 6], 0).decisions()), [(15, 48), (4, 0)]);
+}
+
+#[test]
+fn ballots_keep_to_their_budget_however_many_clients_wait() {
+    let named_in_a_second = [0, 24].map(|late| {
+        let Leader { mut pacer, now, .. } = Leader::after(20, 10, [late; 6], 0);
+        let turns = (0..).map(|nth| pacer.interval() * nth).take_while(|&it| it < ms(1_000));
+        let named = Vec::from_iter(turns).into_iter().map(|turn| {
+            let most = pacer.max_subscribers(now + turn);
+            pacer.named(most, now + turn);
+            most
+        });
+        named.sum::<usize>()
+    });
+    assert!(matches!(named_in_a_second, [1_200..=1_260, 330..=350]), "{named_in_a_second:?}");
 }
 
 #[test]
@@ -130,6 +155,17 @@ fn rounds_that_others_make_slow_leave_room_for_a_share_of_rush_hour() {
 fn rounds_that_our_load_makes_slow_shrink_the_window() {
     let window = Leader::new(20).fill(6, |entries| 20 + entries as u64 / 2);
     assert!(window <= 256, "{window}");
+}
+
+#[test]
+fn a_cut_stands_if_light_rounds_are_slow_only_while_a_queue_drains() {
+    let [draining, longer_path] = [[170, 55, 25], [170, 160, 160]].map(|light_rounds| {
+        let mut leader = Leader::new(20);
+        leader.round(1_024, [220; 6]);
+        light_rounds.into_iter().for_each(|took| leader.round(32, [took; 6]));
+        leader.pacer.window()
+    });
+    assert!(draining <= 300 && longer_path > 1_024, "{draining}, {longer_path}");
 }
 
 #[test]

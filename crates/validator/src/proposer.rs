@@ -102,8 +102,9 @@ impl Proposer {
 
         if !draft.is_empty() || parent.has_batch_due() || now.moment >= replica.idle_block_due() {
             let executed = draft.finish();
-            let most = pacer.max_subscribers();
+            let most = pacer.max_subscribers(now.moment);
             let subscribers = clients.subscribers.name(&executed, |id| clients.pool.waiters(id), most);
+            replica.pacer_mut().named(subscribers.len(), now.moment);
             let block = blocks.hold(executed);
             blocks.intake.proposed(&block);
             relay.proposed(&block, now.moment);

@@ -4,7 +4,7 @@
 use super::{Output, Sender, Session};
 use flow::Ewma;
 use protocol::merkle::Proof;
-use protocol::wire::{NO_NAME, Request};
+use protocol::wire::{NO_NAME, Request, Subscriber};
 use protocol::{Height, Moment, Seat, Settlement, ShardId, TransferId};
 use std::time::Duration;
 
@@ -16,11 +16,15 @@ const LARGE_SHARE: f32 = 1.0 / 6.0;
 const DECAY: f32 = 63.0 / 64.0;
 /// So that a night without fares is soon forgotten.
 const MOST_BLOCKS: u64 = 32;
+/// Telling validators a new wait costs seven packets, so it is done at most this often.
+const RETOLD_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Subscription {
     /// By which the leader tells its followers that we wait.
     name: Option<u64>,
+    /// The wait that the name tells, and since when.
+    told: (Duration, Moment),
     /// One fare at a time, and when it began.
     timed: Option<(TransferId, Moment)>,
     /// Until the leader's own receipt. That comes with or without ballots, so subscribing does not change it.
@@ -42,10 +46,13 @@ impl Session {
         let is_noticed = subscription.wait.get().mul_f32(margin) >= self.options.unnoticed_wait;
         let is_large = subscription.ours * margin > subscription.all * LARGE_SHARE;
         let is_wanted = self.options.direct_ballots && (is_noticed || is_large);
-        if is_wanted != subscription.name.is_some() {
+        let (wait, (told, told_at)) = (subscription.wait.get(), subscription.told);
+        let is_outdated = is_wanted && wait.abs_diff(told) > told / 12 && now.since(told_at) >= RETOLD_AFTER;
+        if is_wanted != subscription.name.is_some() || is_outdated {
             // A fare's id is as good as a random number, and sessions that share a name only get each other's ballots.
-            let name = fare.0.first_chunk().copied().map(u64::from_le_bytes).filter(|_| is_wanted);
-            subscription.name = name;
+            let name = subscription.name.or(fare.0.first_chunk().copied().map(u64::from_le_bytes));
+            let name = name.filter(|_| is_wanted).map(|name| Subscriber::name_with_wait(name, wait));
+            (subscription.name, subscription.told) = (name, (wait, now));
             Seat::all().for_each(|seat| self.send_name(Sender { shard, seat }, name.unwrap_or(NO_NAME)));
         }
     }

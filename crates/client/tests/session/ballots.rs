@@ -151,6 +151,7 @@ fn proofs_that_nobody_awaits_are_looked_through_once() {
 #[test]
 fn a_gateway_with_few_of_a_shards_fares_subscribes_only_while_receipts_are_slow() {
     let (mut stage, mut number) = (Stage::with(Options::of_gateway()), 0);
+    let mut is_subscribed = [false; SEATS];
     let names_after = [30, 100, 30].map(|wait_ms| {
         for _ in 0..30 {
             number += 1;
@@ -158,7 +159,24 @@ fn a_gateway_with_few_of_a_shards_fares_subscribes_only_while_receipts_are_slow(
             stage.wait_ms(wait_ms);
             stage.reply(A, 0, Settled::new(header(A, 10 * number), &[fare(number)], |_| Outcome::Declined).fast());
         }
-        Vec::from_iter(stage.subscriptions.drain(..).map(|(_, name)| name != wire::NO_NAME))
+        // A subscriber also tells its wait when that has changed.
+        let told = stage.subscriptions.drain(..).map(|(seat, name)| (seat, name != wire::NO_NAME));
+        let news = told.filter(|&(seat, is_on)| !(std::mem::replace(&mut is_subscribed[seat], is_on) && is_on));
+        Vec::from_iter(news.map(|(_, is_on)| is_on))
     });
     assert_eq!(names_after, [vec![], vec![true; SEATS], vec![false; SEATS]]);
+}
+
+#[test]
+fn a_subscriber_tells_a_new_wait_at_most_once_a_second_and_stays_the_same_one() {
+    let mut stage = Stage::new();
+    for number in 1..=100 {
+        stage.pay(&fare(number));
+        stage.wait_ms(50);
+        stage.reply(A, 0, Settled::new(header(A, 10 * number), &[fare(number)], |_| Outcome::Declined).fast());
+    }
+    let of_first_seat = stage.subscriptions.iter().filter(|(seat, _)| *seat == 0);
+    let told = Vec::from_iter(of_first_seat.map(|&(_, name)| wire::Subscriber { access_key: 0, name }));
+    assert!(told.len() <= 3 && told.iter().all(|it| it.identity() == told[0].identity()), "{told:?}");
+    assert!((46..=50).contains(&told.last().unwrap().wait().as_millis()), "{told:?}");
 }

@@ -4,10 +4,12 @@
 //! Each block costs seven syncs and a few dozen wake-ups, whatever is in it. So when disks and processors are busy, blocks
 //! go further apart. When they cannot keep up at all, the window fills, and the rest waits in the pool or is told `busy`.
 
+mod ballots;
 mod excess;
 mod window;
 
 use crate::Ewma;
+use ballots::BallotBudget;
 use excess::Excess;
 use protocol::{Height, Moment, SEATS, Seat, WEAK_QUORUM, WINDOW};
 use std::collections::VecDeque;
@@ -20,10 +22,11 @@ const UNNOTICED: Duration = Duration::from_millis(4);
 const PRESSED: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(30));
 /// Blocks are this many waits for a processor apart. A fare takes about twenty turns, and closer blocks lengthen them all.
 const WAITS_PER_INTERVAL: u32 = 40;
+/// See `journal/decisions/fewer-blocks-on-a-wide-network.md` for these two.
+const WEIGHT_WITHIN_A_ROUND_TRIP: u32 = 3;
+const LONGEST_FOR_DISTANCE: Duration = Duration::from_millis(20);
 /// From this round trip on, ballots skip the leader. On a nearer network, the packets cost more than the trip saves.
 const FAR_ROUND_TRIP: Duration = Duration::from_millis(2);
-/// So many clients of a block get its ballots however full the machine is: a gateway in each of a few sites.
-const FEW_SUBSCRIBERS: usize = 6;
 
 /// The operator's settings.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,6 +65,7 @@ pub struct Pacer {
     /// The interval that our own wait for a processor asks for.
     for_processors: Ewma<16>,
     window: Window,
+    ballots: BallotBudget,
     /// Our last few blocks, oldest first.
     flights: VecDeque<Flight>,
     answered: Height,
@@ -189,6 +193,12 @@ impl Pacer {
         for_processors.max(for_disks * if for_processors >= PRESSED.1 { 2 } else { 1 })
     }
 
+    /// On a wide network a fare is mostly on its way. Close blocks then gain it little, and their packets and wake-ups come
+    /// back as queues on every trip. So up to a round trip, a wait for a processor counts several times.
+    fn for_distance(&self) -> Duration {
+        (self.for_processors.get() * WEIGHT_WITHIN_A_ROUND_TRIP).min(self.round_trip).min(LONGEST_FOR_DISTANCE)
+    }
+
     pub fn interval(&self) -> Duration {
         let closest = UNNOTICED.min(self.typical.quickest() * self.spacing.factor).min(self.spacing.longest);
         // A window of blocks must last for a round trip.
@@ -196,7 +206,12 @@ impl Pacer {
         // A block that needs a second round then waits for the next, so that must come sooner.
         let is_chained = self.lacks_a_seat && self.pressure() == Pressure::High;
         let longest = self.spacing.longest * if is_chained { 1 } else { 2 };
-        self.for_machines().min(longest).max(closest).max(for_network).max(self.spacing.shortest)
+        self.for_machines()
+            .max(self.for_distance())
+            .min(longest)
+            .max(closest)
+            .max(for_network)
+            .max(self.spacing.shortest)
     }
 
     pub fn pressure(&self) -> Pressure {
@@ -258,12 +273,13 @@ impl Pacer {
         self.round_trip >= FAR_ROUND_TRIP
     }
 
-    /// To how many clients of a block the ballots may go. Each costs seven packets, which must not add to a machine's queues.
-    pub fn max_subscribers(&self) -> usize {
-        match self.interval() {
-            _ if !self.is_far() => 0,
-            interval if interval.max(self.for_processors.get() * 2) > self.round_trip => FEW_SUBSCRIBERS,
-            _ => usize::MAX,
-        }
+    /// To how many clients of the next block the ballots may go.
+    pub fn max_subscribers(&self, now: Moment) -> usize {
+        if self.is_far() { self.ballots.room(self.for_machines(), now) } else { 0 }
+    }
+
+    /// A block's ballots go to so many clients.
+    pub fn named(&mut self, clients: usize, now: Moment) {
+        self.ballots.spend(clients, self.for_machines(), now);
     }
 }

@@ -6,6 +6,7 @@ use chain::{Chain, Executed};
 use consensus::Mark;
 use protocol::wire::{MAX_SUBSCRIBERS, NO_NAME, Reply, Subscriber};
 use protocol::{Kind, SignedStatement, TransferId};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// M7: one fare must not buy ballots for every connection of its access key.
@@ -31,17 +32,17 @@ impl Subscribers {
         if name != NO_NAME {
             let subscriber = Subscriber { access_key: client.key(), name };
             self.names.insert(client, subscriber);
-            self.connections.insert((subscriber, client));
+            self.connections.insert((subscriber.identity(), client));
         }
     }
 
     pub fn forget(&mut self, client: ClientId) {
         if let Some(subscriber) = self.names.remove(&client) {
-            self.connections.remove(&(subscriber, client));
+            self.connections.remove(&(subscriber.identity(), client));
         }
     }
 
-    /// Whom to name for a block that we propose: nobody, if more than `most` wait for it.
+    /// Whom to name for a block that we propose.
     pub fn name<'a>(
         &mut self,
         block: &Executed,
@@ -53,15 +54,23 @@ impl Subscribers {
             for client in waiters(&settlement.id).iter().filter(|client| self.names.contains_key(client)) {
                 awaited.entry(*client).or_default().push(record);
             }
-            if awaited.len() > most.min(MAX_SUBSCRIBERS) {
-                return Vec::new();
-            }
         }
+        self.keep_slowest(&mut awaited, most.min(MAX_SUBSCRIBERS));
         let names: BTreeSet<_> = awaited.keys().map(|client| self.names[client]).collect();
         // Those at this height or above were of an earlier view.
         self.unproven.retain(|(id, _)| id.height < block.id().height);
         self.unproven.extend((!awaited.is_empty()).then_some((block.id(), awaited)));
         names.into_iter().collect()
+    }
+
+    /// If more than `most` wait, ballots are only for those who wait clearly longer than any that must go without.
+    /// For the others they would leave the slowest fares as slow as they are.
+    fn keep_slowest(&self, awaited: &mut Awaited, most: usize) {
+        if awaited.len() > most {
+            let mut waits = Vec::from_iter(awaited.keys().map(|client| self.names[client].wait()));
+            let left_out = *waits.select_nth_unstable_by_key(most, |&wait| Reverse(wait)).1;
+            awaited.retain(|client, _| self.names[client].wait() > left_out + left_out / 8);
+        }
     }
 
     /// S7: the ballot must have been released. With its vote, a leader sends the rest of each receipt.
@@ -81,7 +90,7 @@ impl Subscribers {
             return;
         }
         self.sent.insert(kind, mark);
-        for &subscriber in BTreeSet::from_iter(to) {
+        for subscriber in BTreeSet::from_iter(to.iter().map(|it| it.identity())) {
             let connections = self.connections.range((subscriber, ClientId(0))..=(subscriber, ClientId(u64::MAX)));
             let newest = connections.rev().take(MAX_CONNECTIONS_OF_A_NAME);
             newest.for_each(|&(_, client)| out.reply(client, Reply::Ballot(ballot)));

@@ -14,6 +14,8 @@ mod limits;
 mod loads;
 mod options;
 #[cfg(test)]
+mod packets;
+#[cfg(test)]
 mod patience;
 mod processors;
 mod script;
