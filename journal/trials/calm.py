@@ -20,7 +20,8 @@ WARM_US = 5_000_000
 
 
 def counters() -> tuple[int, int]:
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
     switches = next(line for line in Path("/proc/stat").read_text().splitlines() if line.startswith("ctxt"))
     return int(values[names.index("OutSegs")]), int(switches.split()[1])
 
@@ -46,10 +47,13 @@ def play(build: Path, argument: str) -> str:
     seconds = max(int(it["at_us"]) for it in served) / 1e6 - WARM_US / 1e6
     apart = 1000 * seconds * len({shard for shard, _ in blocks}) / len(blocks)
     cpu = report["cpu_us_per_transfer"]
+    syncs = report["sync_ms"]
     return (
-        f"{p50:.1f}/{p99:.1f}/{p999:.0f} ms, lost {len(pays) - len(served)}, us {cpu['validators']:.0f}+{cpu['gateways']:.0f}, "
-        f"blk {apart:.1f}, syncs {report['sync_ms']['count'] / len(pays):.2f} p99 {report['sync_ms']['p99']:.1f}, pk {packets:.1f}, cs {switches:.1f}, "
-        f"fast {report['pays']['fast_share']:.2f}, credit {report['credit_ms']['p99']:.0f}, vc {report['view_changes']}, "
+        f"{p50:.1f}/{p99:.1f}/{p999:.0f} ms, lost {len(pays) - len(served)}, "
+        f"us {cpu['validators']:.0f}+{cpu['gateways']:.0f}, blk {apart:.1f}, "
+        f"syncs {syncs['count'] / len(pays):.2f} p99 {syncs['p99']:.1f}, pk {packets:.1f}, cs {switches:.1f}, "
+        f"fast {report['pays']['fast_share']:.2f}, credit {report['credit_ms']['p99']:.0f}, "
+        f"vc {report['view_changes']}, "
         f"MB {report['rss_bytes']['validators'] / 1e6:.0f}"
     )
 

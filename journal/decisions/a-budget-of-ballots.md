@@ -1,0 +1,24 @@
+# A budget of ballots
+
+**The problem** ([U22](../bugs/stops/U22-ballots-fill-the-links.md)). A gateway [asks for ballots](ballots-for-many-gateways.md) once its receipts take 60 ms, and a leader named any number of those that asked. So a slow link brought more packets, and they made it slower.
+With 28 gateways at 100,000 fares a second, 1.4% of fares were given up.
+
+## What was chosen
+
+- **A block may always name six clients.** More come out of a budget of 1,200 a second. That falls to four for each interval that the pacer's queues ask for, and a full link is such a queue, since it delays votes. So under any pressure it is six a block.
+- **Those that wait longest come first.** A client tells its wait without ballots in the low byte of its name, at most once a second. Validators match names without that byte, so a new wait loses no ballot in flight.
+  It needs no new message. A client of `32b0f75c` has a random byte there, and so a random place.
+- **If not all fit, only those are named who wait an eighth longer than any that is left out.** Ballots for the others would not move the p99. Where all wait alike, as on a packed machine, nobody is named, as before.
+
+A client that overstates its wait takes another's place, which costs that one a trip. Before, it could switch off everyone's ballots on a busy shard by being the seventh.
+
+## The options
+
+| Option | |
+|---|---|
+| One fixed rate | The table of waits needs 975 names a second, for twelve clients with blocks 5 ms apart. The run that filled the links had about 920. No rate parts the two |
+| One fixed number a block | Closer blocks then name more in all, up to one for each fare |
+| Gateways ask only for their share, and never for their wait | Eight gateways would get none, and the farthest site's fares would take 60 ms of trips for 33. It also bounds nothing that other clients ask |
+| The most fares in the block come first | Not built. With equal gateways that is a lottery, and the p99 stays that of the far site without ballots |
+| Nobody is named once votes are half a round trip late | Built. On full links it served 4% more, but only 5 of 12 seeds kept a short queue, for 8 |
+| A validator in each site gathers the votes, and gives its gateways one certificate | Not built. It would give every gateway three trips, for 18 more packets a block. It needs a new message, and a validator beside each gateway. This is what we would try next |
