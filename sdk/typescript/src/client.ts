@@ -229,8 +229,15 @@ export class Client {
 
   /** A proven, recent balance that includes all that the read token has seen. Throws `Unknown` if there is none. */
   async balance(account: Address, patience: Patience = {}): Promise<Balance> {
-    const read = new BalanceRead(parseAddress(account), this.readToken, this.#trust, this.#isStale);
-    return this.#persist(patience, (gateway) => read.attempt(gateway));
+    const begin = () => ({
+      read: new BalanceRead(parseAddress(account), this.readToken, this.#trust, this.#isStale),
+      retractions: this.#hearsay.retractions,
+    });
+    let begun = begin();
+    return this.#persist(patience, (gateway) => {
+      if (begun.retractions !== this.#hearsay.retractions) begun = begin();
+      return begun.read.attempt(gateway);
+    });
   }
 
   /** Brings the read token's text under 4 KB, for a cookie or a header. It demands no less afterwards. Throws `Unknown` if it cannot. */
@@ -328,10 +335,12 @@ export class Client {
   }
 
   #persistOrDoubt<T>(errand: Errand, attempt: (gateway: Gateway) => Promise<T>): Promise<T> {
-    return this.#gateways.persist(errand, attempt).catch((error) => {
-      if (!(error instanceof Absent)) this.#hearsay.doubt();
-      throw error;
-    });
+    return this.#gateways.persist(errand, (gateway) =>
+      attempt(gateway).catch((error) => {
+        if (!(error instanceof Absent)) this.#hearsay.doubt();
+        throw error;
+      }),
+    );
   }
 
   /** A client that only pays must hear of changes of keys too. No fare waits for this. */

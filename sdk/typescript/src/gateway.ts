@@ -25,14 +25,16 @@ const LONGEST_WAIT_MS = 30_000;
 const SLACK_MS = 1_000;
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 1_000;
-/** A page of warrants or a large network's directory is a small part of this. */
-const MOST_ANSWER_BYTES = 16 << 20;
+/** A page of 10,000 events runs on to the end of a block of 8,192 more, and an event of eight legs takes under 5 KB. */
+const MOST_ANSWER_BYTES = 128 << 20;
+/** An answer that arrives more slowly does not earn its gateway more time. */
+const LEAST_BYTES_PER_MS = 4;
 /** Decoding takes the caller's thread. A receipt is a few kilobytes, and a reading a few more. */
 const MOST_PROOF_BYTES = 128 << 10;
 /** A directory of 2,000 shards, or a warrant after 1,600 changes of governance's keys. */
 const MOST_LISTING_BYTES = 2 << 20;
 const LISTINGS =
-  /^\/v1\/(genesis|directory|shards\/\w+\/committees|holds|accounts\/\w+\/(history|feed|transfers|operations))\b/;
+  /^\/v1\/(genesis|directory|shards\/\w+\/committees|holds|events|accounts\/\w+\/(history|feed|transfers|operations|authorizations))\b/;
 /** Once one gateway has answered a question that all were asked, the others have this long. */
 const STRAGGLERS_MS = 250;
 
@@ -274,7 +276,7 @@ export class Gateway {
     // A gateway that hands out committee after committee, ever so slowly, must not hold us past the deadline either.
     const waitMs = Math.min(details.turnMs ?? TURN_MS, this.deadline - performance.now());
     const exchange = this.#send(path, waitMs, details);
-    return this.#within(waitMs + SLACK_MS, exchange, async () => answerTo(path, await exchange.reply));
+    return this.#within(waitMs + SLACK_MS, exchange, async (arrived) => answerTo(path, await exchange.reply, arrived));
   }
 
   /** A GET of any number of lines. All that is left of the patience goes to the first, and as much to each later piece. */
@@ -324,20 +326,36 @@ export class Gateway {
     return { reply: reply.then(heed), cancel };
   }
 
-  async #within<T>(limitMs: number, exchange: Exchange, step: () => Promise<T>): Promise<T> {
-    let isLate = false;
-    const abort = () => {
-      isLate = true;
-      exchange.cancel();
+  /** Ends at its limit whatever the transport does. Bytes that have `arrived` put the limit off, up to the end of the patience. */
+  async #within<T>(
+    limitMs: number,
+    exchange: Exchange,
+    step: (arrived: (bytes: number) => void) => Promise<T>,
+  ): Promise<T> {
+    let [limit, isLate, abort] = [performance.now() + limitMs, false, () => {}];
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const late = new Promise<never>((_, fail) => {
+      abort = () => {
+        isLate = true;
+        fail();
+      };
+    });
+    const watch = (until: number) => {
+      const leftMs = Math.min(Math.max(0, until - performance.now()), 2 ** 31 - 1);
+      timer = setTimeout(() => (limit > until ? watch(limit) : abort()), leftMs);
     };
-    const timer = setTimeout(abort, Math.min(Math.max(0, limitMs), 2 ** 31 - 1));
+    const arrived = (bytes: number) => {
+      const latest = Math.min(performance.now() + TURN_MS, this.deadline) + SLACK_MS;
+      limit = Math.max(limit, Math.min(limit + bytes / LEAST_BYTES_PER_MS, latest));
+    };
+    watch(limit);
     this.signal?.addEventListener("abort", abort);
     try {
       this.signal?.throwIfAborted();
-      return await step();
+      return await Promise.race([step(arrived), late]);
     } catch (error) {
-      if (isLate) throw new Hung("timed-out", `${this.url} did not answer in time`);
       exchange.cancel();
+      if (isLate) throw new Hung("timed-out", `${this.url} did not answer in time`);
       throw new Unknown("unreachable", `no answer from ${this.url}: ${describe(error)}`);
     } finally {
       clearTimeout(timer);
@@ -346,13 +364,14 @@ export class Gateway {
   }
 }
 
-async function answerTo(path: string, { status, next }: Reply): Promise<Answer> {
+async function answerTo(path: string, { status, next }: Reply, arrived?: (bytes: number) => void): Promise<Answer> {
   const [mostBytes, mostJson] = LISTINGS.test(path)
     ? [MOST_LISTING_BYTES, MOST_ANSWER_BYTES]
     : [MOST_PROOF_BYTES, 8 * MOST_PROOF_BYTES];
   let text = "";
   for (let piece = await next(); piece !== undefined; piece = await next()) {
     text += piece;
+    arrived?.(piece.length);
     if (text.length > mostJson) throw new RangeError("its answer is too long");
   }
   try {

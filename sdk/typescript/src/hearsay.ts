@@ -1,6 +1,6 @@
 // Q2: what a list adds to the read token is its gateway's word. If that is false, no true answer ever covers the token.
 //
-// So when a call fails, that word is held against headers from well after it was given. If one refutes it, it is taken back.
+// So when an attempt fails, that word is held against headers from well after it was given. If one refutes it, it is taken back.
 
 import { shardName } from "./certificate.js";
 import { ensure } from "./errors.js";
@@ -14,11 +14,14 @@ const PATIENCE = { patienceMs: 2_000 };
 const INHERITED = "";
 
 export class Hearsay {
+  /** How often a word was taken back. A copy of the token from before that may still hold it. */
+  retractions = 0;
   /** By the gateway's URL. */
   readonly #words = new Map<string, ReadToken>();
   readonly #liars = new Set<string>();
-  /** All that had been said by a time at which a call failed. */
+  /** All that had been said by a time at which an attempt failed. */
   #doubted: { at: number; words: [string, ReadToken][] } | undefined;
+  #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly token: ReadToken,
@@ -35,22 +38,32 @@ export class Hearsay {
     this.token.hear(word);
   }
 
-  /** A call has failed. Nobody waits for this. */
+  /** An attempt has failed. Nobody waits for this. */
   doubt(): void {
-    const [earlier, now] = [this.#doubted, this.clock.now()];
-    if (earlier && Math.abs(now - earlier.at) < 1.5 * this.clock.maxHeaderAgeMs) return;
+    const [now, waitMs] = [this.clock.now(), 1.5 * this.clock.maxHeaderAgeMs];
+    if (this.#doubted && Math.abs(now - this.#doubted.at) < waitMs) return;
+    this.#checkDoubted();
     const inherited = this.token.hearsay();
     for (const [url, word] of this.#words) if (url !== INHERITED) inherited.beyond(word);
     if (`${inherited}` !== `${new ReadToken()}`) this.#words.set(INHERITED, inherited);
     if (this.#words.size === 0) return;
     this.#doubted = { at: now, words: [...this.#words].map(([url, word]) => [url, ReadToken.parse(`${word}`)]) };
-    for (const [url, word] of earlier?.words ?? []) {
+    // It keeps no program from ending.
+    this.#timer = setTimeout(() => this.#checkDoubted(), Math.min(waitMs, 2 ** 31 - 1));
+    Object(this.#timer).unref?.();
+    this.token.forgetRetired(this.trust.governancesDirectory);
+  }
+
+  #checkDoubted(): void {
+    const { at = 0, words = [] } = this.#doubted ?? {};
+    this.#doubted = undefined;
+    clearTimeout(this.#timer);
+    for (const [url, word] of words) {
       for (const shard of this.trust.directory.committees.map((it) => it.scope.shard)) {
         // A shard that cannot be read refutes nothing.
-        this.#check(url, word, shard, earlier?.at ?? now).catch(() => {});
+        this.#check(url, word, shard, at).catch(() => {});
       }
     }
-    this.token.forgetRetired(this.trust.governancesDirectory);
   }
 
   async #check(url: string, word: ReadToken, shard: number, heardBy: number): Promise<void> {
@@ -63,6 +76,7 @@ export class Hearsay {
     this.#liars.add(url);
     this.#words.delete(url);
     this.token.forgetHearsay();
+    this.retractions++;
     for (const other of this.#words.values()) this.token.hear(other);
   }
 }

@@ -97,7 +97,11 @@ export function overKeptConnections(): Transport | undefined {
 
 function exchangeInNode(url: string, { headers, method, body }: Request, agent?: Agent): Exchange {
   const sent = moduleOf(url).request(url, { headers, method, agent });
-  const received = new Promise<IncomingMessage>((done, fail) => sent.on("response", done).on("error", fail).end(body));
+  const received = new Promise<IncomingMessage>((done, fail) => {
+    // After the status 101 there is neither a response nor an error.
+    sent.on("close", () => fail(new Error("the connection has closed without an answer")));
+    sent.on("response", done).on("error", fail).end(body);
+  });
   const reply = received.then((message): Reply => {
     const pieces = message.setEncoding("utf8")[Symbol.asyncIterator]();
     const header = (name: string) => message.headers[name]?.toString();

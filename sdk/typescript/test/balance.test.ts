@@ -289,6 +289,29 @@ test("a list's false read token is taken back once a later header refutes it, an
   await assert.rejects(list(), { code: "bad-answer" });
 });
 
+// f8-clients-13.
+test("a false read token is taken back 15 s after a read has first failed, however patient that is", async (t) => {
+  const address = Wallet.demo(GENESIS, "wallet", 0).address;
+  const [shard, boast] = [routeOf(GENESIS.directory, bucketOf(address)).shard, new ReadToken()];
+  boast.observeReading(reading({ shard, height: 1n << 40n }));
+  const stored = await afterHearing(`${boast}`, new ReadToken());
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: NOW });
+  t.mock.method(performance, "now", () => Date.now() - NOW);
+  const answer = () => shown({ shard, ageMs: NOW - Date.now(), account: { address, balance: 7n, owners: [shard] } });
+  const { client } = stage(answer, { now: () => Date.now() });
+  client.readToken.merge(ReadToken.parse(`${stored}`));
+  let hasEnded = false;
+  const read = client.balance(address, { patienceMs: 60_000 }).finally(() => {
+    hasEnded = true;
+  });
+  while (!hasEnded && Date.now() < NOW + 20_000) {
+    await new Promise((done) => setImmediate(done));
+    t.mock.timers.tick(10);
+  }
+  assert.ok(hasEnded);
+  assert.equal((await read).balance, 7n);
+});
+
 test("a token is refuted by what was never sent, and not by a credit that is still on its way", () => {
   const token = new ReadToken();
   token.observeReading(reading({ shard: 0, counts: { 1: [5n, 0n] } }));

@@ -35,7 +35,7 @@ export interface Asking extends Patience {
 export interface Steps extends Asking {
   /** The `next` of the page before; for the feed, that of the last movement that you have handled. */
   cursor?: string | null;
-  /** Of a page: 100 unless given, and at most 1,000. */
+  /** Of a page: 100 unless given, and at most 1,000. For events, ten times those. */
   limit?: number;
 }
 
