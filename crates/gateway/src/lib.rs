@@ -46,7 +46,6 @@ use sha2::{Digest, Sha256};
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
 use survey::{Audits, Survey};
 use threads::Threads;
 
@@ -79,15 +78,6 @@ pub fn genesis_hash(genesis: &Genesis) -> Hash {
     Hash(Sha256::digest(codec::encode(genesis)).into())
 }
 
-/// A client asks only when it is used. An idle one must not come to know only shards that have retired.
-async fn follow_governance(reader: Client) {
-    const INTERVAL: Duration = Duration::from_secs(5);
-    loop {
-        reader.connect(ShardId::GOVERNANCE);
-        tokio::time::sleep(INTERVAL).await;
-    }
-}
-
 impl Gateway {
     /// It starts threads of its own, enough to fill that many cores.
     pub fn new(
@@ -103,7 +93,7 @@ impl Gateway {
         let first = threads.http[0].clone();
         let _on_it = first.enter();
         let reader = connector.connect(options);
-        first.spawn(follow_governance(reader.clone()));
+        reader.connect(ShardId::GOVERNANCE);
         let (counters, pages) = (Arc::<watch::Counters>::default(), Pages::default());
         let survey = Survey::new(connector.clone(), counters.latest_waits.clone());
         let (genesis, audits) = (connector.genesis.clone(), Audits::new(connector));

@@ -29,11 +29,17 @@ fn commands_gateways_and_archives_start_from_their_checkpoints_or_from_contacts(
     let serve = |dir: &str| gateway(&rig, &format!("--dir {dir} --anonymous pay,balance:all"));
     let (idle_gateway, archive) = (serve("front"), Service::start(&rig, "archive --dir back"));
 
+    // f8-clients-14: as a refund service's before its first report.
+    let connector = client::Connector { checkpoint_file: None, ..rig.network.connector().unwrap() };
+    let unused = rig.block_on(async { connector.connect(Default::default()) });
+
     let first: Vec<_> = [ShardId(0), ShardId::GOVERNANCE].into_iter().flat_map(seats_of).collect();
     for id in &first {
         admin(&rig, &format!("replace {id}"));
     }
     eventually("all of them have retired", || first.iter().all(|&id| !node::is_running(&rig.network.folder(id))));
+    let fare = rig.fare(Wallet(3), Merchant(1), 1);
+    assert!(rig.block_on(unused.pay(fare, std::time::Duration::from_secs(30))).receipt().is_some());
     assert_eq!(idle_gateway.1.pay(&rig.fare(Wallet(1), Merchant(1), 1)).status, 200);
     for machine in ["front", "back"] {
         eventually("it has saved a checkpoint", || checkpoint_of(&rig, machine).exists());

@@ -5,7 +5,7 @@ use super::driver::Command;
 use super::{Client, contact};
 use crate::{Checkpoint, Options, Session};
 use net::Links;
-use protocol::{Genesis, Member, Moment, SecretKey, Zip215, codec};
+use protocol::{Genesis, Member, Moment, SecretKey, ShardId, Zip215, codec};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,6 +16,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const GOVERNANCE_INTERVAL: Duration = Duration::from_secs(5);
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The least time between two questions to one contact.
 const CONTACT_INTERVAL: Duration = Duration::from_secs(5);
@@ -44,6 +45,7 @@ impl Connector {
         let saved = session.checkpoint_version();
         let client = Client::drive(session, self.links());
         // The tasks hold no handle, so they end with the client.
+        tokio::spawn(Self::keep_following(client.commands.downgrade()));
         if self.checkpoint_file.is_some() {
             tokio::spawn(self.clone().keep_saving(client.commands.downgrade(), saved));
         }
@@ -74,6 +76,14 @@ impl Connector {
 
     fn links(&self) -> Links {
         Links::client(&self.access_key, self.genesis.network)
+    }
+
+    /// A session asks only when it is used. An idle one must not come to know only validators that have left.
+    async fn keep_following(client: WeakSender<Command>) -> Option<()> {
+        loop {
+            sleep(GOVERNANCE_INTERVAL).await;
+            Client::over(client.upgrade()?).connect(ShardId::GOVERNANCE);
+        }
     }
 
     async fn keep_saving(self, client: WeakSender<Command>, mut saved: u64) -> Option<()> {
