@@ -12,9 +12,10 @@ use client::{ErrorCode, ReadToken};
 use protocol::{Address, Genesis, codec};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use std::io::{BufRead, BufReader, BufWriter, Write, stdout};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write, stdout};
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 use ureq::Body;
 use ureq::http::{Response, Uri};
@@ -59,6 +60,7 @@ impl std::fmt::Display for Problem {
 
 impl std::error::Error for Problem {}
 
+#[derive(Clone)]
 struct Link {
     url: String,
     agent: ureq::Agent,
@@ -101,7 +103,24 @@ impl Link {
         }
     }
 
-    /// A download may take an hour to begin, and another to end.
+    /// It may take an hour to begin, for as long as the gateway answers other questions.
+    fn begin_download(&self, path: String, query: Query, seen: ReadToken) -> Result<Response<Body>> {
+        let (link, (tell, told)) = (self.clone(), mpsc::channel());
+        std::thread::spawn(move || tell.send(link.get(&path, query, &seen, true)).is_ok());
+        loop {
+            match told.recv_timeout(self.patience.max(FIRST_PAUSE)) {
+                Err(RecvTimeoutError::Timeout) => {
+                    let asked =
+                        self.send("genesis", &Vec::new(), &ReadToken::default(), false, Duration::ZERO, Duration::ZERO);
+                    if let Err(ureq::Error::Timeout(_)) = asked {
+                        return told.try_recv().unwrap_or_else(|_| self.judge(asked));
+                    }
+                }
+                begun => return begun?,
+            }
+        }
+    }
+
     fn send(
         &self,
         path: &str,
@@ -119,7 +138,7 @@ impl Link {
         }
         let limits = request.header("Read-Token", seen.to_string()).config();
         let limits = limits.timeout_global((!is_download).then_some(left + SLACK));
-        limits.timeout_recv_response(Some(DOWNLOAD_PATIENCE)).timeout_recv_body(Some(DOWNLOAD_PATIENCE)).build().call()
+        limits.timeout_recv_response(Some(DOWNLOAD_PATIENCE)).build().call()
     }
 
     fn judge(&self, answered: Answered) -> Result<Response<Body>> {
@@ -196,10 +215,6 @@ impl Remote {
         Ok(Self { link, genesis, patience: gate.timeout, tokens })
     }
 
-    fn get(&self, account: Address, path: &str, query: Query, is_download: bool) -> Result<Response<Body>> {
-        self.link.get(&format!("accounts/{account}/{path}"), query, &self.seen()?, is_download)
-    }
-
     fn seen(&self) -> Result<ReadToken> {
         Ok(self.tokens.as_ref().map(TokenFile::read).transpose()?.unwrap_or_default())
     }
@@ -236,7 +251,8 @@ impl Remote {
     }
 
     pub fn page<T: DeserializeOwned>(&self, account: Address, path: &str, query: Query) -> Result<ShownPage<T>> {
-        let answer: Value = json_of(&mut self.get(account, path, query, false)?)?;
+        let answer: Value =
+            json_of(&mut self.link.get(&format!("accounts/{account}/{path}"), query, &self.seen()?, false)?)?;
         self.remember(answer["read_token"].as_str())?;
         serde_json::from_value(answer).context("cannot understand the gateway's page")
     }
@@ -244,12 +260,14 @@ impl Remote {
     /// To standard output, as it comes, in whole lines. A proxy may end a download that was cut as if it were whole, so only
     /// its last line shows that it is. Totals, in which each day has such a line, also come with their length.
     pub fn download(&self, account: Address, path: &str, query: Query, terminal: &Terminal) -> Result<Code> {
-        let (head, body) = self.get(account, path, query, true)?.into_parts();
+        let (head, body) =
+            self.link.begin_download(format!("accounts/{account}/{path}"), query, self.seen()?)?.into_parts();
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
         self.remember(header("read-token"))?;
         header("whole-since").inspect(|since| warn_of_start(since, terminal));
-        let cut = |why| broken("it was broken off, and lacks its last line", ureq::Error::Io(why));
-        let (mut body, mut out) = (BufReader::new(body.into_reader()), BufWriter::new(stdout().lock()));
+        let cut = |why: io::Error| broken("it was broken off, and lacks its last line", ureq::Error::from(why));
+        let (mut body, mut out) =
+            (BufReader::new(Arriving::of(body, self.patience + SLACK)), BufWriter::new(stdout().lock()));
         let (mut line, mut last) = (Vec::new(), Vec::new());
         while body.read_until(b'\n', &mut line).map_err(cut)? > 0 && line.ends_with(b"\n") {
             out.write_all(&line).context("cannot print it")?;
@@ -262,6 +280,34 @@ impl Remote {
             cut(std::io::ErrorKind::UnexpectedEof.into())
         );
         Ok(verdict((header("unchecked") != Some("false")).then_some(Unchecked::ByGateway), terminal))
+    }
+}
+
+/// A body that may take any time, but may not pause for long. ureq can limit only the whole.
+struct Arriving {
+    pieces: mpsc::Receiver<io::Result<Vec<u8>>>,
+    piece: io::Cursor<Vec<u8>>,
+    longest_pause: Duration,
+}
+
+impl Arriving {
+    fn of(body: Body, longest_pause: Duration) -> Self {
+        let (tell, pieces) = mpsc::sync_channel(1);
+        std::thread::spawn(move || {
+            let (mut body, mut room) = (body.into_reader(), vec![0; 64 << 10]);
+            while tell.send(body.read(&mut room).map(|length| room[..length].to_vec())).is_ok() {}
+        });
+        Self { pieces, piece: Default::default(), longest_pause }
+    }
+}
+
+impl Read for Arriving {
+    fn read(&mut self, room: &mut [u8]) -> io::Result<usize> {
+        if self.piece.fill_buf()?.is_empty() {
+            let late = |_| ureq::Error::Timeout(ureq::Timeout::RecvBody).into_io();
+            self.piece = io::Cursor::new(self.pieces.recv_timeout(self.longest_pause).map_err(late)??);
+        }
+        self.piece.read(room)
     }
 }
 

@@ -95,6 +95,7 @@ mod shards;
 mod shell;
 mod short_indexes;
 mod signer_command;
+mod silent_gateways;
 mod stored;
 mod stored_5;
 mod stored_7;
