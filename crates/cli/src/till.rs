@@ -44,7 +44,7 @@ impl TillArgs {
     }
 }
 
-/// The validators, and then the archive for a receipt that they have forgotten. Its word that there is none settles nothing.
+/// The validators, and then the archive for a fare that they have forgotten.
 pub struct WithArchive {
     pub network: Network,
     pub client: Client,
@@ -74,6 +74,21 @@ impl WithArchive {
         let answer = move |(earlier, archive)| question(earlier, archive);
         blocking(move || Earlier::since(old, &network, &databases)?.into_iter().map(answer).collect()).await
     }
+
+    /// None if the archive cannot tell. Within that, none if it has every block that could hold the fare, and none does.
+    async fn look_up(&self, fare: &Transaction) -> Option<Option<Verdict>> {
+        let rests_until = || self.rests_until.lock().expect("nothing panics under this lock");
+        let (archive, fare) = (self.archive.clone().filter(|_| Instant::now() >= *rests_until())?, fare.clone());
+        let find = move || archive::within(ARCHIVE_PATIENCE, || archived_receipt(&archive, &fare));
+        let found = tokio::task::spawn_blocking(find).await.expect("a look-up does not panic");
+        let warn = |why: &archive::Error| {
+            tracing::warn!("the archive could not tell: {why}");
+            if let archive::Error::Database(_) = why {
+                *rests_until() = Instant::now() + ARCHIVE_REST;
+            }
+        };
+        found.inspect_err(warn).ok()
+    }
 }
 
 impl Ledger for WithArchive {
@@ -89,19 +104,14 @@ impl Ledger for WithArchive {
             self.client.observe(&proven.0, &mut token, ARCHIVE_PATIENCE).await.ok()?;
             seen.lock().expect("nothing panics under this lock").merge(&token);
         }
-        let rests_until = || self.rests_until.lock().expect("nothing panics under this lock");
-        if verdict.is_some() || !is_past_grace(fare) || Instant::now() < *rests_until() {
+        if verdict.is_some() || !is_past_grace(fare) {
             return verdict;
         }
-        let (archive, fare) = (self.archive.clone()?, fare.clone());
-        let find = move || archive::within(ARCHIVE_PATIENCE, || archived_receipt(&archive, &fare));
-        tokio::task::spawn_blocking(find).await.expect("a look-up does not panic").unwrap_or_else(|why| {
-            tracing::warn!("the archive could not tell: {why}");
-            if let archive::Error::Database(_) = why {
-                *rests_until() = Instant::now() + ARCHIVE_REST;
-            }
-            None
-        })
+        self.look_up(fare).await?
+    }
+
+    async fn is_absent(&self, fare: &Transaction) -> bool {
+        matches!(self.look_up(fare).await, Some(None))
     }
 
     async fn can_verify(&self) -> bool {

@@ -269,6 +269,18 @@ fn give_back_settles_a_fare_whose_outcome_only_the_archive_knows() {
     assert_eq!(debited(&rig, 0), 0);
 }
 
+/// U31. The validators are stopped here. After a restart they sign no absence of an old expiry either.
+#[test]
+fn a_fare_that_was_never_sent_is_settled_by_the_archive_when_the_validators_cannot_tell() {
+    let (_archive, rig) = with_archive(1);
+    drop(gate_over(&rig, rig.client.clone()));
+    leave(&rig, 0, &never_sent(&rig, 0));
+    rig.pay(&[rig.fare(Wallet(1), Merchant(1), 1)]);
+    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+    seats_of(SHARD).for_each(|id| rig.validators.pause(id).unwrap());
+    assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 40", 0)["left"]["unused"], 0);
+}
+
 #[test]
 fn after_a_recovery_only_the_fares_that_were_carried_over_are_refunded() {
     let (_archive, rig) = with_archive(1);

@@ -35,6 +35,11 @@ pub trait Ledger {
         async { None }
     }
 
+    /// Whether the merchant's own archive is sure that it never ran. Validators that have restarted cannot sign that of an old fare.
+    fn is_absent(&self, _fare: &Transaction) -> impl Future<Output = bool> {
+        async { false }
+    }
+
     /// I6: what plain payments have paid back of a fare, which the ledger does not count. None without an archive.
     fn earlier_refunds(
         &self,

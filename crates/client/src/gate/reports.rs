@@ -56,7 +56,11 @@ impl Report {
             self.attested = Some(proof.into_inner());
             return Charge::Paid;
         }
-        Charge::Unknown
+        if is_past_grace(&self.fare) && ledger.is_absent(&self.fare).await {
+            Charge::NeverExecuted
+        } else {
+            Charge::Unknown
+        }
     }
 
     /// Only for the proofs in the gate's own folder, which it verified before it kept them.
