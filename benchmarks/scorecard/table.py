@@ -15,7 +15,7 @@ HERE = Path(__file__).parent
 LEAD_MS = 200
 SHARDS = {"virtual": 2, "roomy": 4, "packed": 48, "deployed": 16}
 # What every case of the deployed set-up has. 8,000 gates can each call a spare too, within `ulimit -n 20000`.
-DEPLOYED = ["--gateways=4", "--gates=2000", "--https", "--spare-after-ms=150", "--archives=2"]
+DEPLOYED = ["--gateways=4", "--gates=2000", "--https", "--spare-after-ms=50", "--archives=2"]
 KINDS = {"ifma": "with AVX-512 IFMA", "avx2": "without AVX-512 IFMA"}
 # How much longer a packed machine without IFMA may take, in the rows that allow it.
 AVX2_ALLOWANCE = 1.4

@@ -11,6 +11,7 @@ mod desk;
 mod extract;
 mod fares;
 mod grant;
+mod hedges;
 mod json;
 mod listing;
 mod origin;
@@ -20,6 +21,7 @@ mod problem;
 mod riders;
 mod routes;
 mod server;
+mod stalls;
 mod survey;
 mod threads;
 mod tokens;
@@ -56,7 +58,9 @@ pub struct Gateway {
     genesis: Arc<Genesis>,
     access: Access,
     threads: Threads,
+    stalls: stalls::Stalls,
     fares: Arc<fares::Fares>,
+    waits: hedges::Waits,
     /// For fares alone. Validators ration work by connection (M7), so no flood of reads may share their links.
     payers: Payers,
     reader: Client,
@@ -101,8 +105,10 @@ impl Gateway {
         Ok(Self {
             genesis,
             access,
+            stalls: stalls::Stalls::watch(threads.http.iter().chain(&threads.paying)),
             threads,
             fares,
+            waits: Default::default(),
             payers,
             reader,
             shortener: Default::default(),

@@ -4,7 +4,7 @@ import { base64 } from "@scure/base";
 import { Absent, Answer } from "./answer.js";
 import type { Hex } from "./borsh.js";
 import { ensure, Invalid, type Reason, Unknown } from "./errors.js";
-import { Spares } from "./spares.js";
+import { Declined, Spares } from "./spares.js";
 import {
   describe,
   type Exchange,
@@ -187,14 +187,17 @@ export class Gateways {
   }
 
   #race<T>(spares: Spares, deadline: number, signal: AbortSignal | undefined, attempt: (it: Gateway) => Promise<T>) {
-    return spares.race(async (nth, failed, isOver) => {
+    return spares.race(async (turn) => {
+      const { nth, failed, isOver } = turn;
       for (let tries = 1; ; tries++) {
-        const gateway = new Gateway(this.#urls[nth] as string, this.#options, deadline, signal);
+        const gateway = this.#watched(nth, deadline, signal);
+        gateway.hedgedAfterMs = turn.hedgedAfterMs;
         try {
           return await attempt(gateway);
         } catch (error) {
           const [unknown, restMs] = [asUnknown(error), gateway.restsUntil - performance.now()];
           if (!(unknown instanceof Unknown)) throw error;
+          if (gateway.hedgedAfterMs !== undefined && gateway.hedgeAfterMs) throw new Declined(gateway.hedgeAfterMs);
           // That is how a gateway says that the fare's shard is overloaded.
           failed(unknown.code === "busy" && restMs > 0);
           const pause = Math.max(pauseAfter(tries), restMs);
@@ -208,8 +211,12 @@ export class Gateways {
 
   /** If it stays connected, it runs `errand` with each gateway once a minute, until the function that it returns is called. */
   keepWarm(errand: (gateway: Gateway) => Promise<unknown>): (() => void) | undefined {
-    const gateway = (nth: number) => new Gateway(this.#urls[nth] as string, this.#options, performance.now() + TURN_MS);
-    return this.#spares?.keepWarm((nth) => errand(gateway(nth)));
+    return this.#spares?.keepWarm((nth) => errand(this.#watched(nth, performance.now() + TURN_MS)));
+  }
+
+  #watched(nth: number, deadline: number, signal?: AbortSignal): Gateway {
+    const hearStalled = (percent: number) => this.#spares?.setStalled(nth, percent);
+    return new Gateway(this.#urls[nth] as string, this.#options, deadline, signal, hearStalled);
   }
 
   /** It passes over one that has hung, until that answers a question for which nobody waits. */
@@ -258,12 +265,17 @@ interface Details {
 export class Gateway {
   /** By `performance.now()`: when its last answer's `Retry-After` is over. */
   restsUntil = 0;
+  /** If this attempt is a hedge: how long its fare has waited. */
+  hedgedAfterMs: number | undefined;
+  /** If its last answer has declined that hedge: after what wait it would take it. */
+  hedgeAfterMs = 0;
 
   constructor(
     readonly url: string,
     private readonly options: Settings,
     private readonly deadline: number,
     private readonly signal?: AbortSignal,
+    private readonly hearStalled?: (percent: number) => void,
   ) {}
 
   /** What is left of the attempt's. */
@@ -315,12 +327,16 @@ export class Gateway {
       ...(knownDirectory && { "known-directory": knownDirectory }),
       ...(body && { "content-type": "application/json" }),
       ...(body && this.options.staysConnected && { prefer: "return=minimal" }),
+      ...(body && this.hedgedAfterMs !== undefined && { "hedged-after": `${Math.round(this.hedgedAfterMs)}` }),
     };
     const url = `${this.url}${path}${path.includes("?") ? "&" : "?"}wait_ms=${Math.max(0, Math.ceil(waitMs))}`;
     const post = body && { method: "POST", body: JSON.stringify({ bytes: base64.encode(body) }) };
     const { reply, cancel } = this.options.transport(url, { headers, ...post });
     const heed = (it: Reply) => {
       this.restsUntil = performance.now() + retryAfterMs(it);
+      const number = (name: string) => Number(/^\d+$/.exec(it.header(name) ?? "") ?? 0);
+      this.hedgeAfterMs = number("hedge-after");
+      this.hearStalled?.(Math.min(number("stalled"), 100));
       return it;
     };
     return { reply: reply.then(heed), cancel };

@@ -38,6 +38,7 @@ mod full_disks;
 mod gateway;
 mod gateway_operations;
 mod gateway_threads;
+mod hedges;
 mod hindered_jobs;
 mod history;
 mod holes;

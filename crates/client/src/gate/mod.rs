@@ -3,7 +3,7 @@
 mod charge;
 mod fare;
 mod folder;
-mod hedge;
+pub mod hedge;
 mod ledger;
 mod options;
 mod refund_service;
@@ -14,7 +14,6 @@ mod till;
 pub use charge::{Charge, Setback, Settled};
 pub use fare::{Authority, Card, HoldTerms, decode, is_past_grace, paid_to};
 pub use folder::{Backlog, save_whole};
-pub use hedge::HedgeDelay;
 pub use ledger::{Ledger, Verdict, blames_gate, is_refusal};
 pub use options::GateOptions;
 pub use refund_service::RefundService;

@@ -23,6 +23,7 @@ use crate::server::Request;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware, routing};
+use client::gate::hedge::STALLED;
 use std::sync::Arc;
 use submissions::Sent;
 use tower_service::Service;
@@ -131,8 +132,11 @@ impl Routes {
             headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
             headers.insert(
                 header::ACCESS_CONTROL_EXPOSE_HEADERS,
-                HeaderValue::from_static("read-token, retry-after, unchecked, whole-since"),
+                HeaderValue::from_static("hedge-after, read-token, retry-after, stalled, unchecked, whole-since"),
             );
+        }
+        if let percent @ 1.. = self.gateway.stalls.percent() {
+            headers.insert(STALLED, u16::from(percent).into());
         }
         // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
         headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
@@ -144,7 +148,8 @@ fn preflight() -> Response {
     let allowed = [
         (
             header::ACCESS_CONTROL_ALLOW_HEADERS,
-            "authorization, content-type, known-directory, prefer, read-token, signed-bytes, transfer-signature",
+            "authorization, content-type, hedged-after, known-directory, prefer, read-token, signed-bytes, \
+             transfer-signature",
         ),
         (header::ACCESS_CONTROL_MAX_AGE, "7200"),
     ];

@@ -11,6 +11,7 @@ use crate::problem::{Kind, Problem};
 use crate::server::Request;
 use axum::Extension;
 use axum::response::{IntoResponse, Response};
+use client::gate::hedge::{HEDGE_AFTER, HEDGED_AFTER};
 use client::{ReadToken, Unknown, fresh};
 use protocol::{AccountAction, Invalid, Transaction, Verifier, Zip215};
 use serde::Deserialize;
@@ -25,6 +26,8 @@ pub(crate) struct Sent {
     signed: Transaction,
     /// RFC 7240. A gate reads only what it can verify.
     prefers_minimal: bool,
+    /// How long a gate has waited for this fare at another gateway.
+    hedged_after: Option<Duration>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -107,10 +110,22 @@ impl Sent {
         };
         let signed = signed.map_err(|why| Problem::malformed("bytes", why))?;
         caller.require_may_submit(&signed)?;
-        Ok(Self { caller, patience, token, signed, prefers_minimal: request.lists("prefer", "return=minimal") })
+        let ms = |text| Some(Duration::from_millis(str::from_utf8(text).ok()?.parse().ok()?));
+        let hedged_after = request.items(HEDGED_AFTER).next().map(ms);
+        let hedged_after =
+            hedged_after.map(|it| it.ok_or_else(|| Problem::malformed("Hedged-After", "give whole milliseconds")));
+        let prefers_minimal = request.lists("prefer", "return=minimal");
+        Ok(Self { caller, patience, token, signed, prefers_minimal, hedged_after: hedged_after.transpose()? })
     }
 
     pub async fn settle(&mut self, gateway: &Gateway) -> Result<Response, Problem> {
+        if let Some(waited) = self.hedged_after
+            && let usual = gateway.takes_hedges_after()
+            && waited.as_millis() < usual.as_millis()
+        {
+            let after = [(HEDGE_AFTER, usual.as_millis().to_string())];
+            return Ok((after, Problem::unknown_outcome(Unknown::Overloaded)).into_response());
+        }
         match gateway.counters.begin().end(self.pay_and_observe(gateway).await) {
             Ending::Transfer(it) if self.prefers_minimal && it.settlement.outcome.is_success() => {
                 self.token.observe_receipt(&it);
@@ -164,7 +179,12 @@ impl Sent {
             return Ending::Unknown(Unknown::Overloaded);
         };
         if token.awaited_by(signed.account()).is_none() && !token.has_unnamed_credits(SystemTime::now().into()) {
-            return gateway.payers.pay(signed, turn, *patience).await;
+            let began = Instant::now();
+            let ending = gateway.payers.pay(signed, turn, *patience).await;
+            if ending.settlement().is_some() {
+                gateway.waits.record(began, Instant::now());
+            }
+            return ending;
         }
         // Q6. Boxed, since few fares come here, and all would carry its state.
         Box::pin(async {

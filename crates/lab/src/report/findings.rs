@@ -199,6 +199,7 @@ pub struct GateFindings {
     pub reconnections: u64,
     pub failovers: u64,
     pub hedges: u64,
+    pub declined_hedges: u64,
     pub queued: u64,
     pub unknown_because: BTreeMap<String, u64>,
 }

@@ -115,6 +115,8 @@ pub struct OwnPart {
     pub failovers: u64,
     /// How often one asked its spare as well, after a silence.
     pub hedges: u64,
+    /// Those of them that the spare declined, since it was as slow itself.
+    pub declined_hedges: u64,
     /// Riders who found every gate in use. More gates would have shortened their waits.
     pub queued: u64,
 }
@@ -178,6 +180,7 @@ impl Report {
             reconnections: findings.gates.iter().map(|gate| gate.reconnections).sum(),
             failovers: findings.gates.iter().map(|gate| gate.failovers).sum(),
             hedges: findings.gates.iter().map(|gate| gate.hedges).sum(),
+            declined_hedges: findings.gates.iter().map(|gate| gate.declined_hedges).sum(),
             queued: findings.gates.iter().map(|gate| gate.queued).sum(),
             busiest_thread: ratio(findings.gates.iter().map(|gate| gate.offering_cpu_us).max().unwrap_or(0), span_us),
         };

@@ -87,9 +87,9 @@ impl Connections {
     }
 
     pub fn report(&self, findings: &mut GateFindings) -> Result<()> {
-        let Troubles { broken_connections, failovers, hedges, queued } = &*self.troubles;
-        [findings.reconnections, findings.failovers, findings.hedges, findings.queued] =
-            [broken_connections, failovers, hedges, queued].map(|it| it.load(Ordering::Relaxed));
+        let Troubles { broken_connections, failovers, hedges, declined_hedges, queued } = &*self.troubles;
+        [findings.reconnections, findings.failovers, findings.hedges, findings.declined_hedges, findings.queued] =
+            [broken_connections, failovers, hedges, declined_hedges, queued].map(|it| it.load(Ordering::Relaxed));
         lock(&self.failure).take().map_or(Ok(()), |why| Err(why.context("a gateway failed a gate")))
     }
 

@@ -2,12 +2,11 @@
 
 use crate::workload::{Action, Load, Row, Sites, Workload};
 use anyhow::{Context, Result, ensure};
+use client::gate::hedge::Spares;
 use protocol::{ShardId, Time};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
-
-const SPARE_AFTER_MS: u64 = 150;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -33,7 +32,7 @@ pub struct Options {
     /// Gates use TLS, and each has a credential of its own
     #[arg(long, help_heading = "Load", requires = "gateways")]
     pub https: bool,
-    /// A gate without an answer by then asks its spare gateway too [default: 150 with --via or a gateway's fault, or else never]
+    /// The least wait after which a gate asks its spare gateway too [default: a real gate's 50 with --via or a gateway's fault, or else never]
     #[arg(long, value_name = "MS", help_heading = "Load", requires = "front")]
     pub spare_after_ms: Option<u64>,
     /// A rider who has queued so long for a free gate walks away, and the fare is unknown
@@ -160,7 +159,7 @@ impl Options {
 
     pub fn spare_after(&self, workload: &Workload) -> Option<Duration> {
         let expects_faults = workload.last_gateway_hit().is_some() || !self.via.is_empty();
-        self.spare_after_ms.or(expects_faults.then_some(SPARE_AFTER_MS)).map(Duration::from_millis)
+        self.spare_after_ms.map(Duration::from_millis).or(expects_faults.then_some(Spares::LEAST_DELAY))
     }
 
     pub fn uses_gateways(&self) -> bool {

@@ -1,15 +1,13 @@
-//! Which gateway a gate asks, and when it turns to the next. `docs/gates.md` has the policy.
+//! The threads that ask a gate's gateways, as [`Spares`] says.
 
 use super::gateway::{Gateway, SLACK};
-use crate::gate::HedgeDelay;
+use crate::gate::hedge::{Attempt, Ending, Race, Spares};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// A hedge that is due looks so often for a gateway that owes no answer.
-const LOOK_EVERY: Duration = Duration::from_millis(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// The gate asks each gateway for governance's word this often, since a thief would tell it no news. That also keeps the
@@ -33,6 +31,8 @@ pub(super) enum Next {
     Refused,
     /// The fare's shard is overloaded. Any gateway would only add to that.
     Stop,
+    /// It has declined a hedge, and would take one after such a wait.
+    HedgeAfter(Duration),
 }
 
 impl From<anyhow::Error> for Failure {
@@ -42,106 +42,113 @@ impl From<anyhow::Error> for Failure {
 }
 
 pub(super) struct Gateways {
-    listed: Vec<Arc<Gateway>>,
-    delay: Mutex<HedgeDelay>,
+    pub listed: Vec<Arc<Gateway>>,
+    spares: Arc<Mutex<Spares>>,
+}
+
+fn lock<T>(it: &Mutex<T>) -> MutexGuard<'_, T> {
+    it.lock().expect("nothing panics under this lock")
 }
 
 impl Gateways {
+    /// None counts as well until it has answered.
     pub fn new(listed: Vec<Arc<Gateway>>) -> Self {
-        Self { listed, delay: HedgeDelay::new(HedgeDelay::LEAST).into() }
+        let mut spares = Spares::new(listed.len(), Spares::LEAST_DELAY);
+        (0..listed.len()).for_each(|it| spares.set_well(it, false));
+        Self { listed, spares: Arc::new(spares.into()) }
     }
 
-    pub fn delay(&self) -> MutexGuard<'_, HedgeDelay> {
-        self.delay.lock().expect("nothing panics under this lock")
-    }
-
-    /// Those that are well come first.
     pub fn in_turn(&self) -> Vec<Arc<Gateway>> {
-        let (mut well, others): (Vec<_>, Vec<_>) = self.listed.iter().cloned().partition(|it| it.is_well.load(Relaxed));
-        well.extend(others);
-        well
+        lock(&self.spares).in_turn().into_iter().map(|it| self.listed[it].clone()).collect()
     }
 
-    /// Returns the first success, or else every failure. `attempt` is told how long it may have the gateway wait. One that
-    /// loses goes on to its end, so that its connection stays open. Until then its gateway gets no hedge, which would have to dial.
+    pub fn is_passed_over(&self, nth: usize) -> bool {
+        lock(&self.spares).is_passed_over(nth)
+    }
+
+    pub fn record_news(&self, nth: usize, is_well: bool) {
+        let mut spares = lock(&self.spares);
+        spares.set_well(nth, is_well);
+        spares.set_stalled(nth, self.listed[nth].stalled_percent.load(Relaxed));
+    }
+
+    /// Returns the first success, or else every failure. `ask` is told how long it may have the gateway wait, and for a hedge
+    /// how long the gate has waited. One that loses goes on to its end, so that its connection stays open.
     pub fn race<T: Send + 'static>(
         &self,
         patience: Duration,
-        attempt: impl Fn(&Gateway, Duration) -> Result<T, Failure> + Send + Sync + 'static,
+        ask: impl Fn(&Gateway, Duration, Option<Duration>) -> Result<T, Failure> + Send + Sync + 'static,
     ) -> Result<T, Vec<Failure>> {
-        let race = Arc::new(Race { attempt, deadline: Instant::now() + patience, is_over: false.into() });
+        let deadline = Instant::now() + patience;
+        let (race, first) = lock(&self.spares).begin(Instant::now(), deadline);
+        let lanes = Arc::new(Lanes { ask, deadline, spares: self.spares.clone(), race: race.into() });
         let ((tell, told), mut failures) = (mpsc::channel(), Vec::new());
-        let start = |gateway: Arc<Gateway>| {
-            let (own, asked, tell) = (race.clone(), gateway.clone(), tell.clone());
-            thread::spawn(move || own.run(&asked, &tell));
-            gateway
-        };
-        let mut waiting = self.in_turn();
-        self.delay().ease();
-        // The latest to be asked, until it is late.
-        let mut awaited = Some(start(waiting.remove(0)));
-        while !waiting.is_empty() {
-            let (since, longest) = (Instant::now(), if awaited.is_some() { self.delay().get() } else { LOOK_EVERY });
-            let ended = told.recv_timeout(longest);
-            self.delay().has_borne(longest.min(since.elapsed()));
-            let failure = match ended {
-                Ok(Ok(won)) => return Ok(won),
-                ended => ended.ok().and_then(Result::err),
-            };
-            let has_failed = failure.is_some();
-            failures.extend(failure);
-            if race.is_over.load(Relaxed) || Instant::now() >= race.deadline {
-                break;
+        let (mut next, mut running) = (Some(first), 0);
+        loop {
+            if let Some(attempt) = next {
+                let (lanes, gateway, tell) = (lanes.clone(), self.listed[attempt.gateway].clone(), tell.clone());
+                thread::spawn(move || lanes.run(attempt, &gateway, &tell));
+                running += 1;
             }
-            if let Some(late) = awaited.filter(|_| !has_failed) {
-                late.is_well.store(false, Relaxed);
+            if running == 0 || Instant::now() >= deadline + SLACK {
+                return Err(failures);
             }
-            let next = waiting.iter().position(|it| has_failed || it.answers_owed.load(Relaxed) == 0);
-            awaited = next.map(|it| start(waiting.remove(it)));
+            let due = lock(&lanes.race).due().unwrap_or(deadline + SLACK).min(deadline + SLACK);
+            match told.recv_timeout(due.saturating_duration_since(Instant::now())) {
+                Ok(Told::Ended(Ok(won))) => return Ok(won),
+                Ok(Told::Ended(Err(failure))) => failures.push(failure),
+                Ok(Told::Left) => running -= 1,
+                Err(_) => {}
+            }
+            next = lock(&self.spares).next(&mut lock(&lanes.race), Instant::now());
         }
-        drop(tell);
-        while let Ok(ended) = told.recv_timeout((race.deadline + SLACK).saturating_duration_since(Instant::now())) {
-            match ended {
-                Ok(won) => return Ok(won),
-                Err(failure) => failures.push(failure),
-            }
-        }
-        Err(failures)
     }
 }
 
-struct Race<A> {
-    attempt: A,
-    deadline: Instant,
-    is_over: AtomicBool,
+enum Told<T> {
+    Ended(Result<T, Failure>),
+    Left,
 }
 
-impl<T, A: Fn(&Gateway, Duration) -> Result<T, Failure>> Race<A> {
-    /// One gateway's attempts.
-    fn run(&self, gateway: &Gateway, tell: &mpsc::Sender<Result<T, Failure>>) {
+/// What the threads of one race share. `spares` is locked before `race`.
+struct Lanes<A> {
+    ask: A,
+    deadline: Instant,
+    spares: Arc<Mutex<Spares>>,
+    race: Mutex<Race>,
+}
+
+impl<T, A: Fn(&Gateway, Duration, Option<Duration>) -> Result<T, Failure>> Lanes<A> {
+    /// One gateway's tries.
+    fn run(&self, mut attempt: Attempt, gateway: &Gateway, tell: &mpsc::Sender<Told<T>>) {
         let (left, mut longest) = (|| self.deadline.saturating_duration_since(Instant::now()), FIRST_PAUSE);
         loop {
-            gateway.answers_owed.fetch_add(1, Relaxed);
-            let ended = (self.attempt)(gateway, left());
-            gateway.answers_owed.fetch_sub(1, Relaxed);
-            let next = ended.as_ref().map_or_else(|failure| failure.next, |_| Next::Stop);
-            // What comes after the end is no news: a gateway that wakes answers an old fare of each of its gates.
-            if !self.is_over.fetch_or(next == Next::Stop, Relaxed) || ended.is_err() {
-                gateway.is_well.store(ended.is_ok(), Relaxed);
-            }
-            let _ = tell.send(ended);
-            let Next::Retry(asked) = next else { return };
+            let ended = (self.ask)(gateway, left(), attempt.hedged_after);
+            let next = ended.as_ref().err().map(|failure| failure.next);
+            let ending = next.map_or(Ending::Answered, |next| match next {
+                Next::HedgeAfter(after) => Ending::Declined(after),
+                Next::Stop => Ending::Overloaded,
+                Next::Retry(_) | Next::Others | Next::Refused => Ending::Failed,
+            });
+            let mut spares = lock(&self.spares);
+            spares.set_stalled(attempt.gateway, gateway.stalled_percent.load(Relaxed));
+            spares.end(&mut lock(&self.race), &mut attempt, ending, Instant::now());
+            drop(spares);
+            let _ = tell.send(Told::Ended(ended));
+            let Some(Next::Retry(asked)) = next else { break };
             // At random, so that a thousand gates do not come back at once.
             let pause = asked.max(longest.mul_f64(0.5 + fastrand::f64() / 2.0));
             if pause >= left() {
-                return;
+                break;
             }
             thread::sleep(pause);
-            if self.is_over.load(Relaxed) {
-                return;
+            if lock(&self.race).is_over() {
+                break;
             }
             longest = LONGEST_PAUSE.min(2 * longest);
         }
+        drop(attempt);
+        let _ = tell.send(Told::Left);
     }
 }
 
@@ -156,8 +163,8 @@ impl Schedule {
         Self { due_in_s: if is_well { fastrand::u32(NEWS_AFTER_S) } else { 0 }, was_well: is_well }
     }
 
-    pub fn after_asking(is_well: bool, is_connected: bool) -> Self {
-        Self { due_in_s: fastrand::u32(if is_connected { NEWS_AFTER_S } else { REDIAL_AFTER_S }), was_well: is_well }
+    pub fn after_asking(is_well: bool, asks_soon: bool) -> Self {
+        Self { due_in_s: fastrand::u32(if asks_soon { REDIAL_AFTER_S } else { NEWS_AFTER_S }), was_well: is_well }
     }
 
     /// To be called once a second. A gateway that has just failed a rider is due soon.
@@ -186,7 +193,7 @@ mod tests {
     fn race_after(next: Next) -> (bool, [usize; 2]) {
         let asked = Arc::new(Mutex::new([0; 2]));
         let counts = asked.clone();
-        let won = gateways().race(PATIENT, move |gateway, _| {
+        let won = gateways().race(PATIENT, move |gateway, _, _| {
             let (is_b, mut counts) = (gateway.url == "http://b", counts.lock().unwrap());
             counts[usize::from(is_b)] += 1;
             let next = if is_b { Next::Retry(Duration::ZERO) } else { next };
@@ -199,7 +206,7 @@ mod tests {
     fn a_silent_gateway_is_passed_over_until_it_is_the_first_to_answer() {
         let (gateways, (release, held)) = (gateways(), mpsc::channel::<()>());
         let (held, (has_ended, ended)) = (Mutex::new(held), mpsc::channel::<()>());
-        let won = gateways.race(PATIENT, move |gateway, _| {
+        let won = gateways.race(PATIENT, move |gateway, _, _| {
             let _dropped_with_the_race = &has_ended;
             if gateway.url == "http://a" {
                 let _ = held.lock().unwrap().recv();
@@ -207,18 +214,20 @@ mod tests {
             Ok(gateway.url.clone())
         });
         assert_eq!([&won.ok().unwrap(), &gateways.in_turn()[0].url], ["http://b"; 2]);
+        // Longer than a tie.
+        thread::sleep(Duration::from_millis(50));
         drop(release);
         ended.recv().unwrap_err();
         assert_eq!(gateways.in_turn()[0].url, "http://b", "a late answer has brought the gate home");
 
-        let only_a = |it: &Gateway, _| (it.url == "http://a").then_some(()).ok_or(anyhow::anyhow!("no").into());
-        assert!(gateways.race(PATIENT, only_a).is_ok() && gateways.listed[0].is_well.load(Relaxed));
+        let only_a = |it: &Gateway, _, _| (it.url == "http://a").then_some(()).ok_or(anyhow::anyhow!("no").into());
+        assert!(gateways.race(PATIENT, only_a).is_ok() && !gateways.is_passed_over(0));
     }
 
     #[test]
-    fn a_hedge_waits_until_its_gateway_owes_no_answer_and_each_doubles_the_delay() {
+    fn a_hedge_waits_until_its_gateway_owes_no_answer() {
         let (gateways, (tell, asked)) = (&gateways(), mpsc::channel());
-        let attempt = move |gateway: &Gateway, _| {
+        let attempt = move |gateway: &Gateway, _, _| {
             let (answer, answered) = mpsc::channel::<()>();
             tell.send((gateway.url.clone(), answer)).unwrap();
             let _ = answered.recv_timeout(PATIENT);
@@ -228,13 +237,10 @@ mod tests {
             let tap = || scope.spawn(|| gateways.race(PATIENT, attempt.clone()).is_ok());
             let (first, mut owed) = (tap(), BTreeMap::from_iter(asked.iter().take(2)));
             owed.remove("http://a");
-            assert!(first.join().unwrap() && gateways.delay().get() == 2 * HedgeDelay::LEAST);
+            assert!(first.join().unwrap());
 
             let (second, (url, _held)) = (tap(), asked.recv().unwrap());
-            while gateways.delay().get() <= 2 * HedgeDelay::LEAST {
-                thread::sleep(LOOK_EVERY);
-            }
-            assert!(url == "http://a" && asked.recv_timeout(10 * LOOK_EVERY).is_err(), "a hedge has dialled");
+            assert!(url == "http://a" && asked.recv_timeout(10 * Spares::LEAST_DELAY).is_err(), "a hedge has dialled");
             owed.clear();
             assert_eq!(asked.recv().unwrap().0, "http://b");
             assert!(second.join().unwrap());
@@ -242,8 +248,22 @@ mod tests {
     }
 
     #[test]
+    fn a_declined_hedge_is_sent_again_when_the_spare_would_take_it() {
+        let (after, (_release, held)) = (4 * Spares::LEAST_DELAY, mpsc::channel::<()>());
+        let held = Mutex::new(held);
+        let won = gateways().race(PATIENT, move |_, _, hedged_after| match hedged_after {
+            None => Err(anyhow::anyhow!("{:?}", held.lock().unwrap().recv()).into()),
+            Some(waited) if waited < after => {
+                Err(Failure { why: anyhow::anyhow!("no"), next: Next::HedgeAfter(after) })
+            }
+            Some(waited) => Ok(waited),
+        });
+        assert!(won.is_ok_and(|waited| waited >= after));
+    }
+
+    #[test]
     fn a_fare_that_has_had_all_its_time_at_one_gateway_goes_to_no_other() {
-        let late = |_: &Gateway, _| Err::<(), _>(anyhow::anyhow!("no receipt in time").into());
+        let late = |_: &Gateway, _, _| Err::<(), _>(anyhow::anyhow!("no receipt in time").into());
         assert_eq!(gateways().race(Duration::ZERO, late).unwrap_err().len(), 1);
     }
 
@@ -254,7 +274,7 @@ mod tests {
         assert!(seconds.into_iter().eq(5..15));
         assert!((50..60).contains(&due_in(Schedule::new(true), true)));
         // While governance is down, a million gates must not ask more often.
-        assert!((50..60).contains(&due_in(Schedule::after_asking(false, true), false)));
+        assert!((50..60).contains(&due_in(Schedule::after_asking(false, false), false)));
     }
 
     #[test]

@@ -1,12 +1,13 @@
 //! One gateway, and the connection that a gate keeps to it. Nothing that comes back is believed here.
 
+use crate::gate::hedge::{HEDGE_AFTER, HEDGED_AFTER, STALLED};
 use crate::outgoing::{agent_config, base_url};
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use protocol::{Transaction, codec};
 use serde_json::{Value, json};
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 use ureq::http::{Response, Uri, header::RETRY_AFTER};
@@ -26,10 +27,8 @@ pub(super) struct Gateway {
     agent: Agent,
     authorization: String,
     addresses: Addresses,
-    /// Whether the latest news of it is good.
-    pub is_well: AtomicBool,
-    /// To fares.
-    pub answers_owed: AtomicUsize,
+    /// By its latest answer.
+    pub stalled_percent: AtomicU8,
 }
 
 pub(super) struct Answer {
@@ -37,6 +36,7 @@ pub(super) struct Answer {
     /// Null if it is a proxy's own page.
     pub json: Value,
     pub retry_after: Option<Duration>,
+    pub hedge_after: Option<Duration>,
 }
 
 /// ureq resolves the name for every request, even on an open connection. That would add a round trip to each tap.
@@ -71,11 +71,11 @@ impl Gateway {
     pub fn new(url: &str, bearer: &str) -> io::Result<Self> {
         // A redirect would take the fare to an address that the name does not have.
         let config = agent_config(url, PATIENCE + SLACK).max_redirects(0);
-        let config = config.max_idle_age(LONGEST_IDLE).max_idle_connections_per_host(1).build();
+        let config = config.max_idle_age(LONGEST_IDLE).max_idle_connections_per_host(2).build();
         let (addresses, authorization) = (Addresses::default(), format!("Bearer {}", bearer.trim()));
         let agent = Agent::with_parts(config, DefaultConnector::default(), addresses.clone());
         let url = base_url("a gateway", url)?;
-        Ok(Self { url, agent, authorization, addresses, is_well: false.into(), answers_owed: 0.into() })
+        Ok(Self { url, agent, authorization, addresses, stalled_percent: 0.into() })
     }
 
     /// The next request looks its name up again.
@@ -83,8 +83,10 @@ impl Gateway {
         self.addresses.doubt();
     }
 
-    pub fn send(&self, fare: &Transaction, wait: Duration) -> Result<Answer> {
+    pub fn send(&self, fare: &Transaction, wait: Duration, hedged_after: Option<Duration>) -> Result<Answer> {
         let request = self.agent.post(self.url_of(path_of(fare), wait)).header("Prefer", "return=minimal");
+        let request =
+            hedged_after.into_iter().fold(request, |it, after| it.header(HEDGED_AFTER, after.as_millis().to_string()));
         self.read(self.with_headers(request).send(json!({ "bytes": BASE64.encode(fare.to_bytes()) }).to_string()))
     }
 
@@ -124,8 +126,11 @@ impl Gateway {
             let by_date = || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
             text.trim().parse().ok().map(Duration::from_secs).or_else(by_date)
         });
+        let number = |name| head.headers.get(name)?.to_str().ok()?.parse::<u64>().ok();
+        self.stalled_percent.store(number(STALLED).unwrap_or(0).min(100) as u8, Relaxed);
+        let hedge_after = number(HEDGE_AFTER).map(Duration::from_millis);
         let json = serde_json::from_slice(&body.read_to_vec()?).unwrap_or_default();
-        Ok(Answer { status: head.status.as_u16(), json, retry_after })
+        Ok(Answer { status: head.status.as_u16(), json, retry_after, hedge_after })
     }
 }
 

@@ -70,9 +70,9 @@ impl Gate<Remote> {
         let (tries, patience) = if version.is_some() { (1, START_PATIENCE) } else { (START_TRIES, PATIENCE) };
         let _ = (0..tries).any(|_| shared.hear_governance(patience));
         shared.save_directory();
-        for gateway in shared.gateways.in_turn() {
+        for nth in 0..shared.gateways.listed.len() {
             let shared = Arc::downgrade(&shared);
-            thread::Builder::new().name("gateway".into()).spawn(move || stay_connected(&shared, &gateway))?;
+            thread::Builder::new().name("gateway".into()).spawn(move || stay_connected(&shared, nth))?;
         }
         Ok(gate)
     }
@@ -90,16 +90,18 @@ fn unseal(file: &[u8]) -> Option<Heard> {
     codec::decode(checked.map_or(file, |(bytes, _)| bytes)).ok()
 }
 
-fn stay_connected(shared: &Weak<Shared>, gateway: &Gateway) {
-    let mut schedule = Schedule::new(gateway.is_well.load(Relaxed));
+fn stay_connected(shared: &Weak<Shared>, nth: usize) {
+    let mut schedule = Schedule::new(shared.upgrade().is_none_or(|it| !it.gateways.is_passed_over(nth)));
     while let Some(shared) = shared.upgrade() {
-        if schedule.is_due(gateway.is_well.load(Relaxed)) {
+        let (gateways, gateway) = (&shared.gateways, &shared.gateways.listed[nth]);
+        if schedule.is_due(!gateways.is_passed_over(nth)) {
             gateway.doubt_addresses();
-            shared.gateways.delay().ease();
             let heard = shared.trust.hear_governance(gateway, PATIENCE);
             let failure = heard.inspect_err(|why| tracing::warn!("{}: {why:#}", gateway.url)).err();
-            gateway.is_well.store(failure.is_none(), Relaxed);
-            schedule = Schedule::after_asking(failure.is_none(), failure.is_none_or(|why| !why.is::<ureq::Error>()));
+            gateways.record_news(nth, failure.is_none());
+            let is_passed_over = gateways.is_passed_over(nth);
+            let asks_soon = failure.map_or(is_passed_over, |why| why.is::<ureq::Error>());
+            schedule = Schedule::after_asking(!is_passed_over, asks_soon);
         }
         shared.save_directory();
         drop(shared);
@@ -153,7 +155,7 @@ impl Ledger for Remote {
 impl Shared {
     fn hear_governance(self: &Arc<Self>, patience: Duration) -> bool {
         let shared = self.clone();
-        let heard = self.gateways.race(patience, move |gateway, wait| {
+        let heard = self.gateways.race(patience, move |gateway, wait, _| {
             shared.trust.hear_governance(gateway, wait).map_err(|why| Failure { why, next: Next::Others })
         });
         let is_own_fault = heard.as_ref().is_err_and(|failures| failures.iter().any(|it| it.why.is::<OwnFault>()));
@@ -173,12 +175,13 @@ impl Shared {
 
     fn send(self: Arc<Self>, fare: Transaction) -> Result<Verdict, Vec<Failure>> {
         let shared = self.clone();
-        self.gateways.race(PATIENCE, move |gateway, wait| {
-            let answer = gateway.send(&fare, wait)?;
-            let next = match answer.retry_after {
+        self.gateways.race(PATIENCE, move |gateway, wait, hedged_after| {
+            let answer = gateway.send(&fare, wait, hedged_after)?;
+            let next = match (answer.hedge_after, answer.retry_after) {
                 _ if is_refusal(&fare, answer.status, &answer.json) => Next::Refused,
-                Some(_) if answer.json["code"] == "busy" => Next::Stop,
-                asked => Next::Retry(asked.unwrap_or_default()),
+                (Some(after), _) => Next::HedgeAfter(after),
+                (_, Some(_)) if answer.json["code"] == "busy" => Next::Stop,
+                (_, asked) => Next::Retry(asked.unwrap_or_default()),
             };
             shared.judge(&fare, &answer, gateway).map_err(|why| Failure { why, next })
         })
