@@ -1,7 +1,7 @@
 //! What we hear of the other six. None of it is proof: it only guides timeouts, and whom to ask.
 
 use flow::tuning::MAX_DELAY;
-use flow::{PeerDisks, RoundTrip};
+use flow::{PeerTimes, RoundTrip};
 use protocol::wire::Heartbeat;
 use protocol::{Height, Moment, QUORUM, SEATS, Seat, WEAK_QUORUM};
 use std::time::Duration;
@@ -155,18 +155,17 @@ impl Peers {
         times[SEATS - WEAK_QUORUM].min(MAX_DELAY)
     }
 
-    /// What the leader and the other `followers` say of their disks. One may be silent for as long as it syncs.
-    pub(crate) fn disks(&self, leader: Seat, followers: impl Iterator<Item = Seat>, now: Moment) -> PeerDisks {
-        let mut disks = PeerDisks { leader: self.lateness(leader), ..PeerDisks::default() };
+    /// What the leader and the other `followers` need. One may be silent for as long as it syncs.
+    pub(crate) fn times(&self, leader: Seat, followers: impl Iterator<Item = Seat>, now: Moment) -> PeerTimes {
+        let mut times = PeerTimes { leaders_sync: self.lateness(leader), ..PeerTimes::default() };
         for peer in followers.map(|seat| &self.0[seat.index()]) {
             if peer.link_down || now.since(peer.heard_at) > GONE_AFTER + peer.lateness * 2 {
-                disks.followers_gone += 1;
-            } else if let Some(rank) = disks.followers.iter().position(|&slower| slower < peer.lateness) {
-                disks.followers[rank..].rotate_right(1);
-                disks.followers[rank] = peer.lateness;
+                times.followers_gone += 1;
+            } else {
+                times.add_follower(peer.round_trip.unwrap_or_default().least, peer.lateness);
             }
         }
-        disks
+        times
     }
 
     /// The most by which recent round trips to two peers, the leader apart, have exceeded the network's share.

@@ -15,9 +15,8 @@ const STEP: Duration = Duration::from_millis(100);
 /// It takes this long to forgive one step.
 const STEP_LAPSES: Duration = Duration::from_millis(500);
 /// On a machine that is slow for all, clients go round an honest leader too, and a change would slow it further. So a step
-/// is forgiven sooner, by as many times as our own delays, or two other followers', exceed the long timeout. They count up to this.
-/// A quorum's disks count in full: once every fare outlasts its client's patience, detours say nothing of the leader.
-pub(crate) const MAX_LENIENT_ALLOWANCE: Duration = LONG_TIMEOUT.saturating_mul(4);
+/// is forgiven sooner, by as many times as our own delays, or two other followers', exceed the long timeout, but by at most this many.
+const MAX_LENIENCE: f64 = 4.0;
 /// A leader is suspected once it would take this long to forgive it all. That is after 2.5 s of steps that all count.
 const BORNE: Duration = Duration::from_secs(10);
 /// Or this many of the least timeouts that are set, if that is longer. Steps that all count then take three of those.
@@ -58,7 +57,7 @@ impl Detours {
         let step = now.since(Moment(0)).as_micros() / STEP.as_micros();
         if self.counted_step.replace(step) != Some(step) {
             self.backoff.relax(DOUBLING_LAPSES, now);
-            let lenience = allowance.div_duration_f64(LONG_TIMEOUT).max(1.0);
+            let lenience = allowance.div_duration_f64(LONG_TIMEOUT).clamp(1.0, MAX_LENIENCE);
             self.steps.charge(STEP_LAPSES.div_f64(lenience), now);
             // A leader that has been suspected in vain must not be held to it for ever.
             self.steps.cap_debt(self.borne() + BORNE / 4, now);
@@ -133,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_follower_that_is_slow_itself_bears_a_leader_longer_but_not_for_ever() {
-        let seconds = [400, 800].map(|ms| suspected_after(STEP, Duration::from_millis(ms)).map(|it| it.as_secs()));
+        let seconds = [400, 1_000].map(|ms| suspected_after(STEP, Duration::from_millis(ms)).map(|it| it.as_secs()));
         assert_eq!(seconds, [Some(6), Some(39)]);
     }
 }

@@ -3,9 +3,9 @@
 //! Every deadline follows from the network's round trip and from the delays that this validator has met itself, however
 //! the pacer spaces its blocks. So a machine that is slow for load grows patient, and nothing that a leader keeps back makes anyone wait longer for it.
 
-use crate::detours::{Detours, MAX_LENIENT_ALLOWANCE};
-use crate::disks::{Disks, PeerDisks};
+use crate::detours::Detours;
 use crate::peak::Peak;
+use crate::quorum::{PeerTimes, Quorum};
 use crate::tuning::*;
 use crate::{Backoff, Pressure, TokenBucket};
 use protocol::{FAULTS, Height, Moment, SEATS};
@@ -55,7 +55,7 @@ pub struct FailureDetector {
     followers_delay: Duration,
     /// M8: for how long the shard's rate may hold up what we forward.
     hold_by_rate: Duration,
-    disks: Disks,
+    quorum: Quorum,
     /// Each block that we sign adds [`QUIET_INTERVAL`].
     blocks: TokenBucket,
     /// How far blocks had gained on that interval, at the last one.
@@ -63,6 +63,8 @@ pub struct FailureDetector {
     /// What clients cause must never lengthen the timeout for silence, so there are two of these.
     views: Backoff,
     inclusion: Backoff,
+    /// For a leader's round trips. If one leader after another fills its link, the next would too.
+    full_links: Backoff,
     detours: Detours,
     view_began: Moment,
     /// Until a block of the view is final: how many rounds of ballots its leader has earned.
@@ -97,12 +99,13 @@ impl FailureDetector {
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
             hold_by_rate: Duration::ZERO,
-            disks: Disks::default(),
+            quorum: Quorum::default(),
             blocks: TokenBucket::default(),
             gained: Duration::ZERO,
             // Two liars can fail two views in a row, and that says nothing about the network.
             views: Backoff::new(FAULTS as u32, MAX_DOUBLINGS),
             inclusion: Backoff::new(FAULTS as u32, MAX_DOUBLINGS),
+            full_links: Backoff::new(FAULTS as u32 - 1, MAX_DOUBLINGS),
             detours: Detours::new(least_timeout),
             view_began: now,
             opening: None,
@@ -196,7 +199,7 @@ impl FailureDetector {
     /// What a fare would often wait for us: each of our last few ballots has taken so long to reach the disk, or we keep stalling so long.
     pub fn own_lateness(&self) -> Duration {
         let stalls = if self.is_at_rate { Duration::ZERO } else { self.stalls.persistent() };
-        let disk = self.ballot_times.into_iter().min().unwrap_or_default().max(self.disks.own_usual());
+        let disk = self.ballot_times.into_iter().min().unwrap_or_default().max(self.quorum.own_usual());
         disk.saturating_sub(self.block_work).max(stalls)
     }
 
@@ -226,36 +229,36 @@ impl FailureDetector {
         self.is_at_rate = is_at_rate;
     }
 
-    pub fn set_peer_disks(&mut self, peers: PeerDisks) {
-        self.disks.peers = peers;
+    pub fn set_peer_times(&mut self, peers: PeerTimes) {
+        self.quorum.peers = peers;
     }
 
     /// Says whether the others' patience depends on hearing of it.
     pub fn synced(&mut self, took: Duration) -> bool {
-        let before = self.disks.own_usual();
-        self.disks.synced(took);
-        let (least, most) = (before.min(self.disks.own_usual()), before.max(self.disks.own_usual()));
+        let before = self.quorum.own_usual();
+        self.quorum.synced(took);
+        let (least, most) = (before.min(self.quorum.own_usual()), before.max(self.quorum.own_usual()));
         most > least * 2 && most * SYNCS_PER_ROUND > self.short_timeout()
     }
 
-    /// What the disks of a quorum need for one round of ballots, whoever leads.
+    /// What a quorum needs for one round of ballots, whoever leads.
     pub fn round(&self) -> Duration {
-        self.disks.of_a_quorum() * SYNCS_PER_ROUND
+        self.quorum.round()
     }
 
     /// How many of the followers that are there a leader can do without.
     pub fn followers_spared(&self) -> usize {
-        self.disks.spared()
+        self.quorum.spared()
     }
 
     /// A validator stands still in its first slow syncs, and in any that takes over a second (S7).
     pub fn leaders_syncs(&self) -> Duration {
-        self.disks.of_the_leader() * 2
+        self.quorum.leaders_sync() * 2
     }
 
     /// A leader that hangs gives us nothing to sync, so we would not learn that our disk is quick again.
     pub fn needs_sync_timed(&self, now: Moment) -> bool {
-        self.disks.own_last() > MAX_DELAY && now.since(self.heard_at) > self.silence_timeout()
+        self.quorum.own_last() > MAX_DELAY && now.since(self.heard_at) > self.silence_timeout()
     }
 
     /// We run `late` after we meant to. If we were paused, the leader may have been paused with us.
@@ -344,23 +347,32 @@ impl FailureDetector {
     /// Later blocks stay owed from when we signed them, or a liar could let them through one at a time.
     pub fn finalized(&mut self, height: Height, now: Moment) {
         if let Some(&(_, since)) = self.unfinished.iter().rfind(|&&(signed, _)| signed <= height) {
-            self.disks.finalized(now.since(since), now.since(self.view_began), self.least_timeout);
+            self.quorum.finalized(now.since(since), now.since(self.view_began), self.undisturbed());
         }
         self.unfinished.retain(|&(signed, _)| signed > height);
         (self.progress_at, self.opening) = (now, None);
         self.views.relax(SETTLING_TIME, now);
         self.inclusion.relax(SETTLING_TIME, now);
+        self.full_links.relax(FULL_LINKS_LAPSE, now);
     }
 
     /// We are doing the leader's work for it. Clients also go round one that waits for slow followers, as any other would.
     pub fn count_detour(&mut self, now: Moment) {
-        let allowance = self.worst_delay().max(self.followers_delay) * DELAYS_PER_TIMEOUT;
-        self.detours.count(allowance.min(MAX_LENIENT_ALLOWANCE).max(self.round()), now);
+        if self.unknown_to_clients() < OUTLASTS_CLIENTS {
+            self.detours.count(self.worst_delay().max(self.followers_delay) * DELAYS_PER_TIMEOUT, now);
+        }
+    }
+
+    /// The part of a round that is not the distance, which clients measure themselves.
+    fn unknown_to_clients(&self) -> Duration {
+        self.round().saturating_sub(self.round_trip.least * 5 / 4)
     }
 
     /// Of the fares that have just been paid, clients had `brought` some to us, and not the `others`.
     pub fn count_paid(&mut self, brought: usize, others: usize, now: Moment) {
-        self.detours.paid(brought, others, now);
+        if self.unknown_to_clients() < OUTLASTS_CLIENTS {
+            self.detours.paid(brought, others, now);
+        }
     }
 
     /// The leader owes nothing from before now, but for its service: it could otherwise clear that by ending epochs.
@@ -384,8 +396,11 @@ impl FailureDetector {
             Some(Duty::Inclusion) => self.inclusion.fail(now),
             Some(Duty::Service) | None => {}
         }
+        if failed == Some(Duty::RoundTrip) {
+            self.full_links.fail(now);
+        }
         if failed != Some(Duty::Service) {
-            self.disks.view_failed();
+            self.quorum.view_failed();
         }
         self.restart_clocks(now);
         self.leader_changed(now);
@@ -405,7 +420,9 @@ impl FailureDetector {
 
     /// A round trip to the leader should take no longer.
     pub fn max_round_trip(&self) -> Duration {
-        self.round_trip.usual + self.leaders_margin().max(self.leaders_syncs()) + self.sends_until.since(self.heard_at)
+        self.round_trip.usual
+            + self.full_links.apply(self.leaders_margin()).max(self.leaders_syncs())
+            + self.sends_until.since(self.heard_at)
     }
 
     /// What the leader's disk or its stalls may add, time after time. Its large blocks are no excuse here: a starved leader makes those.
@@ -425,7 +442,7 @@ impl FailureDetector {
 
     /// A timeout, or the time that a quorum needs for so many rounds of ballots.
     fn or_rounds(&self, timeout: Duration, rounds: u32) -> Duration {
-        timeout.max((self.round_trip.least + self.round()) * rounds)
+        timeout.max(self.round() * rounds)
     }
 
     /// When a fare that we forwarded at `since` must be final.
@@ -453,7 +470,8 @@ impl FailureDetector {
     pub fn verdict(&self, leading: bool, now: Moment) -> Option<Duty> {
         let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
         // What clients brought us under the last leader is paid first, and says nothing of this one.
-        let borne = self.or_rounds(self.for_a_quorum(self.timeout()), 2) + self.backlog_margin();
+        // And clients take several rounds to learn that disks have turned slow.
+        let borne = self.for_a_quorum(self.timeout()).max(self.unknown_to_clients() * 6) + self.backlog_margin();
         let is_bypassed = self.detours.are_too_many(now) || self.is_busy() && self.detours.are_the_rule(borne, now);
         overdue.or((!leading && is_bypassed).then_some(Duty::Service))
     }

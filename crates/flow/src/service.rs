@@ -6,8 +6,12 @@ use protocol::{Address, Moment, SEATS, Seat, WEAK_QUORUM};
 use std::collections::HashMap;
 use std::time::Duration;
 
-/// A leader that is slow on purpose can teach a client to wait this long, and no longer.
+/// A leader that is slow on purpose can teach a client to wait this long, and no longer...
 const MAX_USUAL_WAIT: Duration = Duration::from_millis(500);
+/// ...unless the shard is far away. A fare takes two round trips, and the third is the margin.
+const ROUND_TRIPS_PER_WAIT: u32 = 3;
+/// A longer answer has met a stall, and says nothing of the link.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(600);
 /// For this long after the receipt of a fare that was sent once, a hedged fare's wait teaches nothing.
 const PLAIN_WAIT_LASTS: Duration = Duration::from_secs(1);
 /// A leader that makes smaller blocks has no cause to turn a crowd away.
@@ -33,6 +37,9 @@ const LONGEST_CATCH_UP: Duration = Duration::from_secs(40);
 #[derive(Default)]
 pub struct Service {
     least_wait: Duration,
+    round_trips: [Duration; SEATS],
+    /// The third longest of those, so no longer than an honest validator's.
+    round_trip: Duration,
     /// Of the oldest fare of each block, smoothed as TCP smooths its round trips (RFC 6298).
     mean: Ewma<8>,
     deviation: Ewma<4>,
@@ -127,6 +134,18 @@ impl Service {
         Self { least_wait, ..Self::default() }
     }
 
+    /// That seat has answered something that takes it no work.
+    pub fn record_round_trip(&mut self, seat: Seat, took: Duration) {
+        self.round_trips[seat.index()] = took.min(MAX_ROUND_TRIP);
+        let mut sorted = self.round_trips;
+        sorted.sort_unstable();
+        self.round_trip = sorted[SEATS - WEAK_QUORUM];
+    }
+
+    fn max_usual_wait(&self) -> Duration {
+        MAX_USUAL_WAIT.max(self.round_trip * ROUND_TRIPS_PER_WAIT)
+    }
+
     /// A new fare, and no copy of an earlier one.
     pub fn record_offer(&mut self, now: Moment) {
         self.unserved_since.get_or_insert(now);
@@ -169,7 +188,7 @@ impl Service {
         let teaches = effort == Effort::SentOnce || effort == Effort::Hedged && now >= self.plain_until;
         // A block's receipts come together, oldest first. The others would drag the mean down to the youngest's wait.
         if teaches && self.sampled_at.replace(now) != Some(now) {
-            let wait = now.since(started).min(MAX_USUAL_WAIT);
+            let wait = now.since(started).min(self.max_usual_wait());
             self.deviation.record(self.mean.get().abs_diff(wait));
             self.mean.record(wait);
         }
@@ -240,13 +259,13 @@ impl Service {
     /// A wait beyond this is unusual.
     pub fn usual_wait(&self) -> Duration {
         let mean = self.mean.get();
-        (mean + mean.max(self.deviation.get() * 4)).min(MAX_USUAL_WAIT).max(self.least_wait)
+        (mean + mean.max(self.deviation.get() * 4)).min(self.max_usual_wait()).max(self.least_wait)
     }
 
     /// Until when a late fare seems only to be in a queue: receipts keep coming, and none has overtaken it.
     pub fn queued_until(&self, started: Moment) -> Moment {
         let served = self.served.filter(|&(_, youngest)| youngest <= started);
-        served.map_or(Moment(0), |(at, _)| (at + self.usual_wait() / 2).min(started + MAX_USUAL_WAIT))
+        served.map_or(Moment(0), |(at, _)| (at + self.usual_wait() / 2).min(started + self.max_usual_wait()))
     }
 
     /// Whether receipts came, and have stopped. An overloaded leader still sends them.

@@ -69,8 +69,14 @@ pub const QUIET_INTERVAL: Duration = Duration::from_millis(90);
 /// L3: a view that is shorter than this has failed, and each such span of progress forgives one failure.
 pub const SETTLING_TIME: Duration = Duration::from_secs(2);
 
+/// L3: a leader that was slower than the network is forgotten after this.
+pub const FULL_LINKS_LAPSE: Duration = Duration::from_secs(15);
+
 /// L3: up to about four seconds by default.
 pub const MAX_DOUBLINGS: u32 = 6;
+
+/// L3: with slow disks that take this long for a round, fares outlast any client's patience, whoever leads.
+pub(crate) const OUTLASTS_CLIENTS: Duration = Duration::from_millis(400);
 
 /// L3: a ballot waits for the sync that is under way, and then for its own. The third is the margin.
 pub const SYNCS_PER_ROUND: u32 = 3;

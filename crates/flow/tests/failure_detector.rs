@@ -1,7 +1,7 @@
 //! L3, on lists of timestamps. All times are in milliseconds.
 
 use protocol::{Height, Moment};
-use ridgeline_flow::{Duty, FailureDetector, PeerDisks, Pressure, RoundTrip};
+use ridgeline_flow::{Duty, FailureDetector, PeerTimes, Pressure, RoundTrip};
 use std::time::Duration;
 
 fn ms(count: u64) -> Duration {
@@ -333,44 +333,47 @@ fn borne_for_a_block(follower: &mut Follower) -> u64 {
     borne
 }
 
-fn peer_disks(followers: [u64; 3], followers_gone: usize) -> PeerDisks {
-    PeerDisks { leader: ms(6_400), followers: followers.map(ms), followers_gone }
+/// They are 20 ms away, and the leader says that its own disk is as slow as can be.
+fn peer_disks(syncs: [u64; 3], followers_gone: usize) -> PeerTimes {
+    let mut times = PeerTimes { leaders_sync: ms(6_400), followers_gone, ..PeerTimes::default() };
+    syncs.into_iter().rev().for_each(|sync| times.add_follower(ms(20), ms(sync)));
+    times
 }
 
 #[test]
 fn a_block_gets_two_rounds_of_the_slowest_disk_that_the_leader_cannot_spare() {
     let borne = [0, 1, 2].map(|gone| {
         let mut follower = Follower::new(20, 5);
-        follower.detector.set_peer_disks(peer_disks([6_400, 400, 1], gone));
+        follower.detector.set_peer_times(peer_disks([6_400, 400, 1], gone));
         borne_for_a_block(&mut follower)
     });
-    assert_eq!(borne, [120, 2 * (20 + 3 * 400), 2 * (20 + 3 * 6_400)]);
+    assert_eq!(borne, [120, 2 * (25 + 3 * 400), 2 * (25 + 3 * 6_400)]);
 }
 
 #[test]
 fn a_leaders_word_for_its_own_disk_buys_it_no_silence() {
     let mut follower = Follower::new(20, 5);
-    follower.detector.set_peer_disks(peer_disks([6_400, 1, 1], 0));
+    follower.detector.set_peer_times(peer_disks([6_400, 1, 1], 0));
     assert_eq!(follower.wait(false), (Duty::Heartbeat, 45));
 }
 
 #[test]
 fn after_two_failed_views_a_leader_gets_the_slowest_disks_time_until_a_quorum_has_been_quicker() {
     let mut follower = Follower::new(20, 5);
-    follower.detector.set_peer_disks(peer_disks([800, 1, 1], 0));
+    follower.detector.set_peer_times(peer_disks([800, 1, 1], 0));
     let rounds = [(); 2].map(|()| {
         follower.detector.view_changed(Some(Duty::Finality), follower.now, follower.now);
         follower.detector.round()
     });
-    assert_eq!(rounds, [ms(3), ms(2_400)]);
-    follower.follow(10, 10);
-    assert_eq!(follower.detector.round(), ms(3));
+    assert_eq!(rounds, [ms(28), ms(2_425)]);
+    follower.follow(80, 10);
+    assert_eq!(follower.detector.round(), ms(28));
 }
 
 #[test]
 fn two_leaders_get_that_for_only_a_minute_each_since_they_may_be_the_liars() {
     let mut follower = Follower::new(20, 5);
-    follower.detector.set_peer_disks(peer_disks([800, 1, 1], 0));
+    follower.detector.set_peer_times(peer_disks([800, 1, 1], 0));
     follower.detector.view_changed(Some(Duty::Finality), follower.now, follower.now);
     let seconds_borne = [(); 3].map(|()| {
         follower.detector.view_changed(Some(Duty::Finality), follower.now, follower.now);
@@ -388,12 +391,12 @@ fn two_leaders_get_that_for_only_a_minute_each_since_they_may_be_the_liars() {
 fn a_new_leader_earns_the_rounds_of_its_opening_step_by_step() {
     let borne = [(false, false), (true, false), (true, true)].map(|(has_start, is_open)| {
         let mut follower = Follower::new(20, 5);
-        follower.detector.set_peer_disks(peer_disks([800; 3], 0));
+        follower.detector.set_peer_times(peer_disks([800; 3], 0));
         follower.detector.view_changed(None, follower.now, follower.now);
         follower.detector.view_advanced(has_start, is_open);
         follower.wait(true).1
     });
-    assert_eq!(borne, [1, 2, 4].map(|rounds| rounds * (20 + 3 * 800)));
+    assert_eq!(borne, [1, 2, 4].map(|rounds| rounds * (25 + 3 * 800)));
 }
 
 #[test]

@@ -322,7 +322,13 @@ impl Session {
             Reply::Proposed { header, settlements } => self.on_proposed(from, *header, settlements, now),
             Reply::Ballot(ballot) => self.on_ballot(from, ballot, now),
             Reply::NotTaken { id, why } => self.on_not_taken(from, id, why, now.moment),
-            Reply::Greeting => self.shards[from.shard.slot()].peer_mut(from.seat).greeting.1 = true,
+            Reply::Greeting => {
+                let state = &mut self.shards[from.shard.slot()];
+                let (greeted_at, has_answered) = &mut state.peer_mut(from.seat).greeting;
+                if let (Some(at), false) = (*greeted_at, std::mem::replace(has_answered, true)) {
+                    state.service.record_round_trip(from.seat, now.moment.since(at));
+                }
+            }
             Reply::Leadership(leadership) => {
                 self.shards[from.shard.slot()].leader.hear(from.seat, leadership);
                 self.follow_claimed_epoch(from, now.moment);
@@ -400,7 +406,7 @@ impl Session {
     fn set_link(&mut self, validator: PublicKey, link: Link, now: Moment) {
         let Some(&sender) = self.senders.get(&validator) else { return };
         let peer = self.shards[sender.shard.slot()].peer_mut(sender.seat);
-        (peer.link, peer.asked_successions, peer.greeting) = (link, None, (false, false));
+        (peer.link, peer.asked_successions, peer.greeting) = (link, None, (None, false));
         self.tell_name(sender);
         self.follow_leader(sender.shard, now);
         self.requery_after_link_change(sender, now);

@@ -28,8 +28,8 @@ pub(super) enum Link {
 #[derive(Default)]
 pub(super) struct Peer {
     pub link: Link,
-    /// U6: whether it has been greeted on this link, and whether it has answered.
-    pub greeting: (bool, bool),
+    /// U6: when it was greeted on this link, and whether it has answered.
+    pub greeting: (Option<Moment>, bool),
     /// Its replies under a committee that is not known yet, and those that wait for governance.
     held: Vec<Reply>,
     held_bytes: usize,

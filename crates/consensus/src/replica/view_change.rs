@@ -67,7 +67,7 @@ impl Replica {
         let called_at = self.detector.view_began() - self.detector.timeout();
         let followers_delay = self.peers.second_worst_delay(leader, called_at, now);
         self.detector.set_followers_delay(followers_delay.max(self.peers.lateness_of_a_quorum()));
-        self.detector.set_peer_disks(self.peers.disks(leader, self.others().filter(|&seat| seat != leader), now));
+        self.detector.set_peer_times(self.peers.times(leader, self.others().filter(|&seat| seat != leader), now));
         self.detector.view_advanced(self.change.start.is_some(), self.voting.is_open());
         let overdue = self.detector.verdict(leading, now).map(Reason::from);
         // Just after our own start, a leader that is missing may only be starting too.

@@ -71,8 +71,7 @@ impl Validator {
             for block in &finalized.blocks {
                 let paid = self.clients.finalized(block, now);
                 if !self.replica.is_leader() {
-                    let detoured = if self.forwarder.has_detours(now) { paid.brought } else { 0 };
-                    self.replica.detector_mut().count_paid(detoured, paid.brought + paid.others - detoured, now);
+                    self.replica.detector_mut().count_paid(paid.brought, paid.others, now);
                 }
                 if let Some(block) = block.block() {
                     let (used, is_large) =

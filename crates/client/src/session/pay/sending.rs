@@ -115,8 +115,9 @@ impl Session {
         if std::mem::replace(&mut fare.given[seat.index()], link) == link {
             return false;
         }
-        let (key, (is_greeted, has_answered)) = (state.committee.key(seat), &mut state.peer_mut(seat).greeting);
-        if !std::mem::replace(is_greeted, true) {
+        let (key, (greeted_at, has_answered)) = (state.committee.key(seat), &mut state.peer_mut(seat).greeting);
+        if greeted_at.is_none() {
+            *greeted_at = Some(now);
             self.outputs.push(Output::Send(key, Request::GREETING));
         }
         let (caller, signed) = (fare.caller, fare.signed.clone());

@@ -83,3 +83,13 @@ fn the_first_seat_gets_the_lead_back_whoever_began_the_epoch_and_however_long_th
         assert!(figures.view_changes == 6, "{round_trip_ms}\n{figures}");
     }
 }
+
+#[test]
+fn a_far_follower_that_every_quorum_needs_costs_a_few_leaders_at_most() {
+    for others in ["2000,kill,0,5+6,", "2000,lie,0,5+6,mute"] {
+        for delay_ms in [400, 800] {
+            let figures = play(40, 20, &format!("{others} 3000,delay,0,3,{delay_ms}"));
+            assert!(figures.view_changes <= 4, "{others} {delay_ms}\n{figures}");
+        }
+    }
+}

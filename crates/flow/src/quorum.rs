@@ -1,18 +1,18 @@
-//! L3: how long the disks that a leader needs take to sync. See `journal/decisions/one-rule-for-patience.md`.
+//! L3: how long a quorum needs for a round of ballots. See `journal/decisions/one-rule-for-patience.md`.
 //!
-//! Each validator times its own syncs, and says so in its heartbeats. A leader can do without two followers, so it needs
-//! the third slowest, and two liars cannot raise that. It can spare none that is gone. Liars can also promise a quick disk
-//! and never vote, which no follower sees. But once two views have failed in a row, either both liars have had their turn or
-//! an honest leader was given too little. So the next gets the time of the slowest, until a quorum has been quicker.
+//! Each validator times its own syncs, and says so in its heartbeats, which also time its link. A leader can do without two
+//! followers, so it needs the third slowest, and two liars cannot raise that. It can spare none that is gone. Liars can also
+//! promise to be quick and never vote, which no follower sees. But once two views have failed in a row, either both liars have
+//! had their turn or an honest leader was given too little. So the next gets the time of the slowest, until a quorum has been quicker.
 
 use crate::tuning::{MAX_DELAY, SYNCS_PER_ROUND};
-use protocol::FAULTS;
+use protocol::{FAULTS, WINDOW};
 use std::time::Duration;
 
 /// A heartbeat has one byte for it. That counts ms up to [`MAX_DELAY`], and then steps that double from this one.
 const FIRST_STEP: Duration = Duration::from_millis(400);
 const LAST_EXACT: u8 = MAX_DELAY.as_millis() as u8;
-/// A liar that comes to lead after two failed views could live on its accomplice's word. So two leaders get the slowest disk's
+/// A liar that comes to lead after two failed views could live on its accomplice's word. So two leaders get the slowest's
 /// time for only so long, and a third that needs it too keeps it.
 const TRIAL: Duration = Duration::from_secs(60);
 
@@ -31,25 +31,39 @@ pub fn lateness_of_byte(byte: u8) -> Duration {
     }
 }
 
-/// What the others say of their disks.
+/// What the others are measured to need.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct PeerDisks {
-    pub leader: Duration,
-    /// The slowest followers that are not gone, slowest first.
-    pub followers: [Duration; FAULTS + 1],
+pub struct PeerTimes {
+    /// By its own word.
+    pub leaders_sync: Duration,
+    /// A round with each of the slowest followers that are not gone, slowest first.
+    pub rounds: [Duration; FAULTS + 1],
     pub followers_gone: usize,
 }
 
-#[derive(Default)]
-pub(crate) struct Disks {
-    /// Our last two syncs, newest first.
-    own: [Duration; 2],
-    pub peers: PeerDisks,
-    failed_views: usize,
-    trials: usize,
+impl PeerTimes {
+    pub fn add_follower(&mut self, round_trip: Duration, sync: Duration) {
+        // The round trip is the least that was measured, so it gets a margin too.
+        let round = round_trip * 5 / 4 + sync * SYNCS_PER_ROUND;
+        if let Some(rank) = self.rounds.iter().position(|&slower| slower < round) {
+            self.rounds[rank..].rotate_right(1);
+            self.rounds[rank] = round;
+        }
+    }
 }
 
-impl Disks {
+#[derive(Default)]
+pub(crate) struct Quorum {
+    /// Our last two syncs, newest first.
+    own: [Duration; 2],
+    pub peers: PeerTimes,
+    failed_views: usize,
+    trials: usize,
+    /// In a row. One may seem quick only because we signed it late.
+    quick_blocks: usize,
+}
+
+impl Quorum {
     pub fn synced(&mut self, took: Duration) {
         self.own = [took.min(lateness_of_byte(u8::MAX)), self.own[0]];
     }
@@ -63,10 +77,10 @@ impl Disks {
         self.own[0].min(self.own[1])
     }
 
-    /// Ours counts at once, since the others' word is slow to come. If fewer than three are so slow, the rest can change the
+    /// Our disk counts at once, since the others' word is slow to come. If fewer than three are so slow, the rest can change the
     /// view without us.
-    pub fn of_a_quorum(&self) -> Duration {
-        self.peers.followers[self.spared()].max(self.own[0])
+    pub fn round(&self) -> Duration {
+        self.peers.rounds[self.spared()].max(self.own[0] * SYNCS_PER_ROUND)
     }
 
     /// How many of the followers that are there a leader can do without.
@@ -75,20 +89,21 @@ impl Disks {
     }
 
     /// A leader's own word counts only as far as its successor would be held up too.
-    pub fn of_the_leader(&self) -> Duration {
-        self.peers.leader.min(self.of_a_quorum()).max(self.own[0])
+    pub fn leaders_sync(&self) -> Duration {
+        self.peers.leaders_sync.min(self.round() / SYNCS_PER_ROUND).max(self.own[0])
     }
 
     pub fn view_failed(&mut self) {
-        self.failed_views = (self.failed_views + 1).min(FAULTS);
+        (self.failed_views, self.quick_blocks) = ((self.failed_views + 1).min(FAULTS), 0);
     }
 
     /// A block has become final, which `took` so long after we signed it, in a view that has `lasted` so long.
-    pub fn finalized(&mut self, took: Duration, lasted: Duration, least_timeout: Duration) {
-        let slowest = self.peers.followers[0];
-        let allowed_for = self.peers.followers[FAULTS.saturating_sub(self.peers.followers_gone)];
-        let is_of_no_account = slowest <= allowed_for.max(least_timeout / (SYNCS_PER_ROUND * 2));
-        let was_done_without = took < slowest / 2 || self.failed_views < FAULTS && lasted >= TRIAL * 2;
+    pub fn finalized(&mut self, took: Duration, lasted: Duration, timeout: Duration) {
+        let slowest = self.peers.rounds[0];
+        let allowed_for = self.peers.rounds[FAULTS.saturating_sub(self.peers.followers_gone)];
+        let is_of_no_account = slowest <= allowed_for.max(timeout / 2);
+        self.quick_blocks = if took < slowest / (SYNCS_PER_ROUND * 2) { self.quick_blocks + 1 } else { 0 };
+        let was_done_without = self.quick_blocks >= WINDOW || self.failed_views < FAULTS && lasted >= TRIAL * 2;
         if is_of_no_account || was_done_without {
             (self.failed_views, self.trials) = (0, 0);
         } else if self.failed_views == FAULTS && self.trials < FAULTS && lasted >= TRIAL {
