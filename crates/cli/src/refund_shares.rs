@@ -52,12 +52,14 @@ pub struct Share<'a> {
     reporter: &'a str,
     left: Amount,
     period: Duration,
+    /// What its fare counted for before it reserved more.
+    before: Option<Claim>,
 }
 
 impl Shares {
     /// `left` is what the card has left of this `period`.
     pub fn of<'a>(&'a self, reporter: &'a str, left: Amount, period: Duration) -> Share<'a> {
-        Share { shares: self, reporter, left, period: if period.is_zero() { DAY } else { period } }
+        Share { shares: self, reporter, left, period: if period.is_zero() { DAY } else { period }, before: None }
     }
 }
 
@@ -74,23 +76,30 @@ impl Share<'_> {
 
 impl Allowance for Share<'_> {
     fn reserve(&mut self, fare: TransferId, due: Amount) -> Result<(), Setback> {
-        self.change(|taken| {
+        self.before = self.change(|taken| {
             let (old, new) = (taken.fares.get(&fare).copied().unwrap_or_default(), Claim { due, is_paid: false });
             if due <= old.due {
-                return Ok(());
+                return Ok(None);
             }
             if taken.weight + new.weight() - old.weight() > u128::from(self.left.0) {
                 return Err(Setback::OverShare);
             }
             taken.set(fare, new);
-            Ok(())
-        })
+            Ok(Some(old))
+        })?;
+        Ok(())
     }
 
-    fn spend(&mut self, fare: TransferId) {
+    /// A fare that another has refunded costs its reporter nothing. One that an earlier report had reserved may have been paid by that.
+    fn settle(&mut self, fare: TransferId, paid: Amount) {
         self.change(|taken| {
-            if let Some(&claim) = taken.fares.get(&fare) {
-                taken.set(fare, Claim { is_paid: true, ..claim });
+            let now = taken.fares.get(&fare).copied().unwrap_or_default();
+            match self.before {
+                Some(before) if !now.is_paid && paid == Amount::ZERO => taken.set(fare, before),
+                Some(before) if !now.is_paid => {
+                    taken.set(fare, Claim { due: Amount(before.due.0 + paid.0), is_paid: true })
+                }
+                _ => taken.set(fare, Claim { due: now.due.max(paid), is_paid: true }),
             }
         });
     }
@@ -112,10 +121,22 @@ mod tests {
             share.reserve(fare(number), Amount(100)).ok().map(|()| share)
         };
         assert_eq!((0..10).filter_map(|it| reserve("at once", it, 1_000, DAY)).count(), 5);
-        let pay = |paid: u64| reserve("thief", paid, 1_010 - 101 * paid, DAY).map(|mut it| it.spend(fare(paid)));
+        let pay = |paid: u64| {
+            reserve("thief", paid, 1_010 - 101 * paid, DAY).map(|mut it| it.settle(fare(paid), Amount(100)))
+        };
         assert_eq!((0..10).map_while(pay).count(), 5);
         assert!(reserve("honest", 6, 505, DAY).is_some());
         assert!(reserve("thief", 7, 505, Duration::from_nanos(1)).is_some());
+    }
+
+    #[test]
+    fn fares_that_another_has_refunded_take_nothing() {
+        let shares = Shares::default();
+        for number in 0..10 {
+            let mut share = shares.of("gate", Amount(500), DAY);
+            assert!(share.reserve(fare(number), Amount(100)).is_ok());
+            share.settle(fare(number), Amount::ZERO);
+        }
     }
 
     #[test]

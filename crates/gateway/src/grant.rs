@@ -1,6 +1,6 @@
 //! What a caller may do: its scopes and, under a device credential, whom it may pay and how much (P20).
 
-use protocol::{Address, Amount, Transaction};
+use protocol::{AccountAction, Address, Amount, NO_AUTHORIZATION, Transaction};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -43,6 +43,8 @@ impl Grant {
                 hold.payees.iter().try_for_each(|payee| self.permits_payee(Some(payee)))?;
                 self.permits(&[(hold.payees.first().copied(), hold.limit)])
             }
+            // It can only be denied. A job learns the present by it.
+            _ if *action == AccountAction::Close(NO_AUTHORIZATION) => Ok(()),
             _ if self.payees.is_some() => Err("operations other than debits and holds".into()),
             // A limit that is renewed has no sum.
             (_, Some(terms)) => self.permits_sum((terms.period_s == 0).then_some(terms.limit.0.into())),
@@ -158,6 +160,18 @@ impl From<Scope> for String {
 mod tests {
     use super::*;
     use protocol::SecretKey;
+
+    #[test]
+    fn a_grant_that_is_bound_to_payees_may_close_nothing() {
+        let key = SecretKey::derived("merchant", 0);
+        let (account, network) = (Address(key.public()), protocol::NetworkId([0; 16]));
+        let grant = Grant { scopes: vec![Scope::Pay], payees: Some([account].into()), max_amount: None };
+        let may_close = |id| {
+            let close = client::new_operation(network, account, key.public(), AccountAction::Close(id));
+            grant.permits_submitting(&close.sign(&key).into()).is_ok()
+        };
+        assert_eq!([NO_AUTHORIZATION, protocol::TransferId([1; 32])].map(may_close), [true, false]);
+    }
 
     #[test]
     fn every_leg_must_go_to_a_bound_payee_and_their_sum_is_limited() {

@@ -10,4 +10,6 @@
 
 **Tests.** `paid_back::a_report_whose_gate_hangs_up_…`, `paid_back::a_fare_that_was_refunded_is_called_so_…`, and those in `refund_shares.rs`.
 
-**Cost.** About 60 bytes for each fare of the period, and one operation for a report past the share. A fare that the ledger will not refund, or that another has refunded, counts against its reporter.
+**Cost.** About 60 bytes for each fare of the period, and one operation for a report past the share. A fare that the ledger will not refund counts against its reporter.
+
+At first so did one that an office had refunded, and a test of this fix used up a share that way (f8-tellers-3). A report that pays nothing now gives back what it has itself reserved.

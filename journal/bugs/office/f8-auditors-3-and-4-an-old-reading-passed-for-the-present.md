@@ -12,3 +12,6 @@ TypeScript and the refund service did the first too, if their clock was 4 s slow
 **Tests.** `owed::a_job_takes_no_old_reading_for_the_present` of the command, and "f8-auditors-3" in `owed.test.ts`. Neither cuts a network: the first takes the shard's quorum away, and the second drops what is submitted.
 
 **Cost.** One denied operation for a refund, a file of refunds, or a payout's check of its room. It replaces a wait for the shard's next block, of up to a second.
+
+**A test of this fix** found that TypeScript's `recoverPlan` still took an old reading (f8-tellers-1). And a gateway refused the new operation to a credential that is bound to payees, and a stranger's signature to a rider's own token (f8-tellers-2, which the fix caused).
+The job's own key now signs it, and any grant that may pay allows it.

@@ -13,3 +13,5 @@ The first attempt gave no lasting reason at all unless every gateway had given o
 **Tests.** "f8-turnkeys-1 and 2" in `office.test.ts`.
 
 **Cost.** Such a refund is `unknown` until the archive answers, or the token has its scope.
+
+**A test of this fix** did the same with a spare that refuses history by 401 or 403 (f8-tellers-4). A refund now goes on only after `RefusedByAll`, which has every gateway's refusal.

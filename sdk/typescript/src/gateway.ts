@@ -42,12 +42,22 @@ const STRAGGLERS_MS = 250;
 const LASTING_REASONS: Reason[] = ["unauthorized", "not-in-archive", "gap", "no-archive"];
 const isLasting = ({ reason }: Unknown) => LASTING_REASONS.includes(reason);
 
-/** A caller may go on without an archive, so `no-archive` is said only if each of the `count` gateways has said it. */
+/** Only after this may a caller go on without what it has asked for. One gateway's refusal says nothing of the others. */
+export class RefusedByAll extends Unknown {
+  constructor(
+    { reason, message, code }: Unknown,
+    readonly refusals: Unknown[],
+  ) {
+    super(reason, message, code);
+  }
+}
+
+/** `no-archive` is said only if each of the `count` gateways has said it. */
 function verdictAmong(latest: Unknown[], count: number): Unknown | undefined {
   const [heard, others] = [latest.flat(), latest.filter((it) => it.reason !== "no-archive")];
-  if (others.length === 0)
-    return heard.length === count ? heard[0] : new Unknown("timed-out", "there was no time to ask every gateway");
-  return others.find((it) => it.reason === "unauthorized") ?? others.find(isLasting) ?? others.at(-1);
+  const worst = others.find((it) => it.reason === "unauthorized") ?? others.find(isLasting) ?? others.at(-1);
+  if (heard.length === count && heard.every(isLasting)) return new RefusedByAll(worst ?? (heard[0] as Unknown), heard);
+  return worst ?? new Unknown("timed-out", "there was no time to ask every gateway");
 }
 
 export interface GatewayOptions {

@@ -127,6 +127,10 @@ test("f8-turnkeys-1 and 2: a refund goes without the archive only if its client 
     { ...access, gateways: [away, spare.url] },
     { ...access, gateways: [spare.url, away] },
     { bearer, gateways: own.url },
+    {
+      bearer: await network.token("deaf", "pay,balance:all"),
+      gateways: [away, (await network.gateway("--archive network/archive.sqlite")).url],
+    },
   ]) {
     const office = new sdk.Office(new sdk.Client(client.genesis, options), { patienceMs: 4_000 });
     await assert.rejects(office.refund(shop, { fare: fare.receipt, amount: 250n, idempotencyKey: "a" }), sdk.Unknown);

@@ -137,4 +137,13 @@ test("f8-auditors-3: a refund that the ledger does not answer takes no reading f
   const office = new sdk.Office(new sdk.Client(client.genesis, { ...access, fetch: cutOff }), { patienceMs: 3_000 });
   await assert.rejects(office.refund(shop, { fare: fare.receipt, amount: 250n, idempotencyKey: "a" }), sdk.Unknown);
   assert.ok(!sent.includes("debit"));
+  await assert.rejects(office.recoverPlan([{ to: payer.address, amount: 1n }], { from: shop }), sdk.Unknown);
+});
+
+test("f8-tellers-2: a merchant's own token is enough for a refund", async () => {
+  const [shop, payer] = [merchant(5), rider(22)];
+  const fare = await client.pay(await client.sign(payer, { to: shop.address, amount: 250n }), PATIENT);
+  assert.ok(fare.outcome === "paid");
+  const office = new sdk.Office(new sdk.Client(client.genesis, { ...access, bearer: sdk.asRider(shop) }), PATIENT);
+  assert.ok((await office.refund(shop, { fare: fare.receipt, amount: 250n, idempotencyKey: "a" })).isNew);
 });

@@ -27,8 +27,8 @@ pub trait Allowance {
         Ok(())
     }
 
-    /// What was reserved for the fare has been refunded.
-    fn spend(&mut self, _fare: TransferId) {}
+    /// All that is due has been refunded, `paid` of it by this report.
+    fn settle(&mut self, _fare: TransferId, _paid: Amount) {}
 }
 
 impl Allowance for () {}
@@ -126,7 +126,7 @@ impl<L: Ledger> Counter<'_, L> {
                 Outcome::Expired | Outcome::Done => return Err(Setback::Unknown),
             }
         }
-        allowance.spend(fare.id());
+        allowance.settle(fare.id(), paid);
         Ok(Settled { outcome: Charge::Refunded, amount: paid })
     }
 

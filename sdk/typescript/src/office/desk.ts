@@ -14,8 +14,7 @@ import { parseId } from "../hash.js";
 import { accountOf, idOf, type SignedOperation } from "../operation.js";
 import { type AnyReceipt, settlementOf } from "../receipt.js";
 import { type Denial, type Denied, verdictOf } from "../settlement.js";
-import type { Authority, Intent, Signatory } from "../signing.js";
-import { Wallet } from "../wallet.js";
+import { type Authority, holderOf, type Intent, type Signatory } from "../signing.js";
 
 const PAUSE_MS = 100;
 export const DEFAULT_PATIENCE_MS = 10_000;
@@ -115,9 +114,9 @@ export class Desk {
   }
 
   /** One with all that was final when this call began. An operation that can only be denied gets it a younger block. */
-  async readAnew(account: Address): Promise<Proven> {
-    const stranger = { account, signer: new Wallet(Wallet.newSeed()) };
-    await this.submit(stranger, { kind: "close", authorization: "00".repeat(32) }, ["not-authorized"]);
+  async readAnew(by: Signatory): Promise<Proven> {
+    const { account, signer } = holderOf(by);
+    await this.submit({ account, signer }, { kind: "close", authorization: "00".repeat(32) }, ["not-authorized"]);
     return this.read(account);
   }
 

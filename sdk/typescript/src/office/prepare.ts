@@ -77,7 +77,7 @@ async function archivedHold(desk: Desk, account: Address, { reference }: Part, s
 }
 
 export async function recoverPlan(desk: Desk, payout: Payout, source: Omit<Funding, "until">): Promise<Plan> {
-  const { account } = await desk.read(holderOf(source.from).account);
+  const { account } = await desk.readAnew(source.from);
   const holds = await Promise.all(payout.parts.map((it) => archivedHold(desk, account, it, 0n)));
   if (holds.every((it) => it !== undefined)) return payout.planWith(account, holds);
   throw new Stopped("never-prepared", "the archive does not have the holds of such a payout from this account");
@@ -87,7 +87,7 @@ export async function recoverPlan(desk: Desk, payout: Payout, source: Omit<Fundi
 async function requireRoom(desk: Desk, { parts }: Payout, funding: Funding): Promise<void> {
   const { account } = holderOf(funding.from);
   if (!lackOfRoom(await desk.read(account), parts, funding)) return;
-  const [lack, first] = [lackOfRoom(await desk.readAnew(account), parts, funding), parts[0] as Part];
+  const [lack, first] = [lackOfRoom(await desk.readAnew(funding.from), parts, funding), parts[0] as Part];
   if (!lack) return;
   // The money may be gone because this payout has it, or has paid it. The ledger looks at a hold's key first, and then denies
   // one that has ended.

@@ -1,10 +1,10 @@
 // P18: the ledger keeps a fare's refunds within the fare, and pays each key once (I4). It does not know that the fare was paid.
 
-import { type Address, parseAddress } from "../account.js";
+import { parseAddress } from "../account.js";
 import type { Hex } from "../borsh.js";
 import { ensure, Unknown } from "../errors.js";
 import { mayOpenFor } from "../gate/fare.js";
-import { sleep } from "../gateway.js";
+import { RefusedByAll, sleep } from "../gateway.js";
 import { keyOfText } from "../idempotency.js";
 import { type EarlierRefunds, idOf, shareOf, sumOf } from "../operation.js";
 import { type AnyReceipt, settlementOf } from "../receipt.js";
@@ -40,7 +40,7 @@ export async function refund(desk: Desk, by: Signatory, order: RefundOrder): Pro
   const send = (earlier?: EarlierRefunds) =>
     desk.submit(by, { kind: "refund", fare, amount, idempotencyKey, earlier }, ANSWERS);
   await sleep(mayOpenFor("transfer" in fare ? fare.transfer : fare.operation, Date.now()), desk.patience.signal);
-  const { id, failure, first, refunded } = await afterPlainRefunds(desk, merchant, fare, order, send);
+  const { id, failure, first, refunded } = await afterPlainRefunds(desk, by, fare, order, send);
   if (failure === null) return { id, isNew: true };
   // The client's later reads of the rider then include the first.
   if (first) return desk.read(merchant).then(() => ({ id: first, isNew: false }));
@@ -62,15 +62,16 @@ async function paidFare({ client, patience }: Desk, fare: Hex | AnyReceipt): Pro
 }
 
 /** What was paid back by plain payments, which the ledger does not count. It reaches the block that is now being made. */
-async function plainRefunds(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<[OlderRefund[], OlderRefund[]]> {
-  const hasPast = desk.client.genesis.version < 8;
+async function plainRefunds(desk: Desk, by: Signatory, fare: AnyReceipt): Promise<[OlderRefund[], OlderRefund[]]> {
+  const [hasPast, merchant] = [desk.client.genesis.version < 8, parseAddress(holderOf(by).account)];
   // A 401 for a token may come from a gateway that has yet to get it.
   const lacks = ["no-archive", desk.client.hasBearer ? "forbidden" : "unauthorized"];
   const borne = (error: unknown) => {
-    if (hasPast || !(error instanceof Unknown && lacks.includes(error.code))) throw error;
+    if (hasPast || !(error instanceof RefusedByAll && error.refusals.every((it) => lacks.includes(it.code))))
+      throw error;
     return error;
   };
-  const unread = await desk.readAnew(merchant).then(() => undefined, borne);
+  const unread = await desk.readAnew(by).then(() => undefined, borne);
   const asking = Promise.all([olderRefunds(desk, merchant, fare), hasPast ? olderReturns(desk, merchant, fare) : []]);
   const lists = await asking.catch(borne);
   // With no archive to ask, a network that has always counted refunds goes by its own count.
@@ -82,13 +83,13 @@ async function plainRefunds(desk: Desk, merchant: Address, fare: AnyReceipt): Pr
 /** I6: the ledger checks how many numbers the older refunds take. Where it cannot, it says `gap`. */
 async function afterPlainRefunds(
   desk: Desk,
-  merchant: Address,
+  by: Signatory,
   fare: AnyReceipt,
   { amount, idempotencyKey }: RefundOrder,
   send: (earlier?: EarlierRefunds) => Promise<Ruling>,
 ): Promise<Ruling> {
   const attempt = async (): Promise<Ruling> => {
-    const [older, returns] = await plainRefunds(desk, merchant, fare);
+    const [older, returns] = await plainRefunds(desk, by, fare);
     const [id, same] = [idOf(fare), older.find((it) => it.tag === keyOfText(idempotencyKey).slice(20))];
     if (same)
       return same.amount === amount ? { id, failure: "repeated", first: same.id } : { id, failure: "key-reused" };
