@@ -20,6 +20,12 @@ impl World {
     }
 }
 
+/// Later rules date nothing of a new owner before the old owner's time.
+fn under_rules_8() -> World {
+    let time = World::new().genesis.time;
+    World::founded(|genesis| (genesis.version, genesis.time) = (protocol::Rules::V8.0, time))
+}
+
 #[test]
 fn the_feed_and_statements_keep_the_order_in_which_a_balance_changed() {
     let mut world = World::new();
@@ -128,7 +134,7 @@ fn a_first_block_from_the_future_does_not_misdate_the_movements_after_it() {
 
 #[test]
 fn movements_keep_their_order_when_an_account_moves_to_a_shard_whose_clocks_are_behind() {
-    let mut world = World::new();
+    let mut world = under_rules_8();
     let mut books = Books::new(&world);
     let rider = world.wallet_in(SHARDS[0]);
     world.deliver();
@@ -144,7 +150,7 @@ fn movements_keep_their_order_when_an_account_moves_to_a_shard_whose_clocks_are_
 
 #[test]
 fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_a_little_behind() {
-    let mut world = World::new();
+    let mut world = under_rules_8();
     let mut books = Books::new(&world);
     let (rider, midnight) = (world.wallet_in(SHARDS[0]), day(FIRST_DAY).end);
     world.pay(rider, WALLETS, 1, "");
@@ -291,4 +297,21 @@ fn the_gauge_of_lag_is_the_age_of_the_last_block_unless_that_is_dated_ahead() {
         let [least, most] = [began, calendar::now()].map(|now| now.since(since).as_secs_f64());
         assert!((least..=most).contains(&lag), "{lag} s, and not {least} to {most}");
     }
+}
+
+#[test]
+fn after_a_move_no_movement_is_dated_before_an_earlier_pages_as_of() {
+    let mut world = World::new();
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(SHARDS[0]));
+    world.deliver();
+    world.at(world.time + Duration::from_secs(4), |world| drop(world.pay(rider, rider, 1, "")));
+    books.catch_up(&world, SHARDS);
+    let first = books.archive.feed(fixtures::address(rider), Cursor::START, 9).unwrap();
+    assert!(first.freshness.as_of > world.time);
+
+    world.move_to(rider, SHARDS[1]);
+    world.pay(rider, rider, 2, "");
+    books.catch_up(&world, SHARDS);
+    let later = books.archive.feed(fixtures::address(rider), first.next.unwrap(), 9).unwrap().items;
+    assert!(later.len() == 2 && later.iter().all(|it| it.time() >= first.freshness.as_of), "{later:?}");
 }
