@@ -10,4 +10,6 @@
 
 **Test.** `refund_service::a_signer_that_hangs_or_fails_costs_only_its_own_report`.
 
+**That caused another (f8-tellers-5).** A burst of 200 reports started 200 signers, which all timed out: 9 refunds were made in 75 s. Now four run at a time, and each one's clock starts at its turn. The test is `refund_service::a_burst_of_reports_runs_only_a_few_signers_at_once`.
+
 **Cost.** The program's end is polled, which adds about a tenth of its time.

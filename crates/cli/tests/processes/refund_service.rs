@@ -150,15 +150,19 @@ fn a_hold_that_opened_nothing_is_released_and_one_that_did_is_not() {
     assert_eq!(run(&rig, "balance w0", 0)["available"], 10_000 - 900 - 2 * 5);
 }
 
-#[test]
-fn a_signer_that_hangs_or_fails_costs_only_its_own_report() {
-    let rig = Rig::start(1);
+/// `hsm` does this `first`, and then signs for m0.
+fn write_signer(rig: &Rig, first: &str) {
     // An Ed25519 key in PKCS #8 is this prefix and its seed.
     let prefix = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
     std::fs::write(rig.shell.path("m0.der"), [&prefix[..], Merchant(0).key().seed()].concat()).unwrap();
-    let script = "#!/bin/sh\n[ -e hang ] && rm hang && exec sleep 300\n[ -e fail ] && rm fail && exit 1\n\
-                  exec openssl pkeyutl -sign -rawin -keyform DER -inkey m0.der -in /dev/stdin\n";
-    crate::signer_command::write_script(&rig, "hsm", script);
+    let sign = "exec openssl pkeyutl -sign -rawin -keyform DER -inkey m0.der -in /dev/stdin";
+    crate::signer_command::write_script(rig, "hsm", &format!("#!/bin/sh\n{first}\n{sign}\n"));
+}
+
+#[test]
+fn a_signer_that_hangs_or_fails_costs_only_its_own_report() {
+    let rig = Rig::start(1);
+    write_signer(&rig, "[ -e hang ] && rm hang && exec sleep 300; [ -e fail ] && rm fail && exit 1");
     let (_service, caller, _) =
         start(&rig, &format!("--till {} --signer-command ./hsm --cores 1", Merchant(0).address()));
     for (rider, fault) in [(0, "fail"), (2, "hang")] {
@@ -173,4 +177,21 @@ fn a_signer_that_hangs_or_fails_costs_only_its_own_report() {
         });
         assert_eq!([debited(&rig, rider), debited(&rig, rider + 1)], [0, 0]);
     }
+}
+
+#[test]
+fn a_burst_of_reports_runs_only_a_few_signers_at_once() {
+    let rig = Rig::start(1);
+    write_signer(&rig, "touch running/$$; ls running | wc -l >> counts; sleep 0.3; rm running/$$");
+    std::fs::create_dir(rig.shell.path("running")).unwrap();
+    let (_service, caller, _) = start(&rig, &format!("--till {} --signer-command ./hsm", Merchant(0).address()));
+    let fares = Vec::from_iter((0..12).map(|it| rig.fare(Wallet(it), Merchant(0), 250)));
+    let reports = Vec::from_iter(fares.iter().map(|it| (it, receipt_of(&rig, it))));
+    std::thread::scope(|scope| {
+        for (fare, receipt) in &reports {
+            scope.spawn(|| assert_eq!(settle(&caller, fare, receipt)[0], "refunded"));
+        }
+    });
+    let counts = rig.shell.read("counts");
+    assert!(counts.lines().all(|it| it.trim().parse::<u32>().unwrap() <= 4), "{counts}");
 }

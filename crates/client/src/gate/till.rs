@@ -8,10 +8,14 @@ use protocol::{
     OperationReceipt, Outcome, Refund, SecretKey, SignedOperation, Transaction, TransferId, Verified,
 };
 use std::time::Duration;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 /// Validators that have proven nothing of a fare so long after its expiry have probably lost their trace of it.
 const PROOF_PATIENCE: Duration = Duration::from_secs(300);
+
+/// An external key may start a process for each signature. A crowd of those would starve each other past their deadline.
+static SIGNERS: Semaphore = Semaphore::const_new(4);
 
 /// What may debit the merchant's account, to refund fares. Its key also releases the holds that name it.
 pub struct Till {
@@ -170,11 +174,15 @@ impl<L: Ledger> Counter<'_, L> {
 
     async fn submit(&self, account: Address, action: AccountAction) -> Result<Verified<OperationReceipt>, Setback> {
         let key = self.till.key.clone();
-        let (operation, is_external) = (new_operation(self.network, account, key.public(), action), key.is_external());
+        // A report whose gate has hung up leaves the queue, and an operation's life begins only at its turn.
+        let turn = if key.is_external() { SIGNERS.acquire().await.ok() } else { None };
+        let operation = new_operation(self.network, account, key.public(), action);
         let digest = protocol::Hash(operation.id().0);
-        let signature = match is_external {
-            true => spawn_blocking(move || key.try_sign(&digest)).await.unwrap_or_else(|why| Err(why.to_string())),
-            false => key.try_sign(&digest),
+        let signature = match turn {
+            Some(turn) => spawn_blocking(move || (key.try_sign(&digest), drop(turn)).0)
+                .await
+                .unwrap_or_else(|why| Err(why.to_string())),
+            None => key.try_sign(&digest),
         };
         let signed = Transaction::from(SignedOperation { operation, signature: signature.map_err(Setback::Signer)? });
         match self.ledger.ask(&signed).await {
