@@ -203,17 +203,13 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             || format!("there is no record in {}. Give the archive's usual --record and --store", record.display());
         ensure!(record.exists() || args.folders.store.is_some() || is_old, no_record());
         args.delete_after.map(|span| Retention::new(network.genesis(), span, None)).transpose()?;
-        if args.reindex {
-            let (genesis, location) = (network.genesis(), &database);
-            let record = &Record::with_store(&record, args.folders.store.as_deref(), genesis.network)?;
-            Folders { genesis, record, location, files: None }.require_whole_end()?;
-        }
         let writer = args.folders.take_record_kept_for(args.delete_after, &database, &network)?;
         let (folders, show) =
             (args.folders.of(&database, &network, &writer), &|step, done, all| terminal.progress(step, done, all));
         // The index may be all that is left of the history, so it goes only for a record that can make it again.
         ensure!(!writer.synced().is_empty() || is_old || folders.is_migrated()?, no_record());
         if args.reindex {
+            folders.require_whole_end(&writer)?;
             let index = match args.since {
                 Some(time) => folders.begin_index_since(time, show),
                 None => (writer.record().require_complete())

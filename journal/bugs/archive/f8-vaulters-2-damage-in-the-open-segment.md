@@ -7,7 +7,9 @@
 **Cause.** Every bad frame was taken for the torn end that a crash leaves.
 
 **Fix.** A frame's checksum covers its place, so the next whole one can be found. An export reads on from there. A shard that has lost a frame, or has no later one to show that it has not, has a gap.
-`--reindex` keeps an index while that damage is there. An archive that runs still cuts the segment, since it has signed for none of it.
+
+**At first a writer still cut the segment,** since it had signed for none of it. So one start of the archive after a disaster brought both harms back (f8-tellers-6).
+Now every writer keeps a copy under `files/` before it cuts, and takes back the blocks that still follow. An export goes by the heights in that copy, and `--reindex` keeps an index until the record has reached them.
 
 **Tests.** `export_holes::damage_before_the_last_frame_of_the_open_segment_ends_no_export_in_silence`, and `holes::an_index_is_not_given_up_for_a_record_whose_open_segment_is_damaged`.
 

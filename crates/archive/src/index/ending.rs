@@ -15,10 +15,12 @@ impl Archive {
     /// Whether the record has a later block with a transfer or an operation, or may have one beyond its readers' reach. An index that has only some shards is taken to
     /// have had a share of them.
     pub fn lacks_payments_of(&self, record: &Record) -> Result<bool, Error> {
-        if record.successor()?.is_some() || record.require_whole_end().is_err() {
+        let (mut written, shown) = (self.progress()?, record.heights_behind_damage()?);
+        if record.successor()?.is_some()
+            || written.iter().any(|it| !it.retired && shown.get(&it.shard) > Some(&it.height))
+        {
             return Ok(true);
         }
-        let mut written = self.progress()?;
         if written.iter().any(|it| it.height > Height(0)) {
             written.retain(|it| it.height > Height(0));
         }

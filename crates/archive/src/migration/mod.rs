@@ -15,7 +15,7 @@ mod volumes;
 pub(crate) use scrubbing::scrub;
 
 use crate::index::Folder;
-use crate::record::{Base, Record};
+use crate::record::{Base, Record, Writer};
 use crate::{Database, Error, Indexer, Location};
 use protocol::{Genesis, Time};
 use std::path::Path;
@@ -83,15 +83,14 @@ impl Folders<'_> {
         })
     }
 
-    /// Before the record is taken for `--reindex`. The index may be all that is left of the blocks behind that damage.
-    pub fn require_whole_end(self) -> Result<(), Error> {
+    /// Before `--reindex`. The index may be all that is left of those blocks.
+    pub fn require_whole_end(self, writer: &Writer) -> Result<(), Error> {
         let has_index = Folder::open(&self.location.index()?).is_ok_and(|it| it.is_whole());
-        match self.record.require_whole_end() {
-            Err(why @ Error::File { .. }) if has_index => Err(Error::Setup(format!(
-                "{why}. Start the archive, which fetches those blocks again. If the validators are gone, keep the index as it is"
-            ))),
-            _ => Ok(()),
-        }
+        let Some(shard) = writer.shard_cut_short()?.filter(|_| has_index) else { return Ok(()) };
+        Err(Error::Setup(format!(
+            "the record has lost its last blocks of shard {shard} to damage, and the index may have them. Start the archive, \
+             which fetches them again. If the validators are gone, keep the index as it is"
+        )))
     }
 
     /// The next to open the index makes it again.

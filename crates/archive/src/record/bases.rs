@@ -3,7 +3,7 @@
 
 use super::files::{OTHERS, SEGMENTS, SNAPSHOTS, failure, if_there, number_in, segment_name};
 use super::snapshots::height_in;
-use super::{Record, Tips, spares};
+use super::{Record, Tips, ending, spares};
 use crate::{Error, calendar};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{BlockId, Genesis, Height, ShardId, Time, codec};
@@ -41,6 +41,7 @@ impl Base {
                 height_in(file).zip(kept).is_some_and(|(it, kept)| it < kept.height)
             }
             [OTHERS, file] if let Some((hole, _)) = spares::numbers_in(file) => *hole.end() < self.segment,
+            [OTHERS, file] if let Some(number) = ending::number_of_cut(file) => number < self.segment,
             [OTHERS, file] => file.starts_with("migrated") || (file.ends_with(SUFFIX) && *name < *self.name()),
             _ => false,
         }

@@ -1,39 +1,114 @@
 //! D4: a record may have had more than its reader gives. A reader ends at the open segment's first frame that is not whole,
 //! as a crash leaves it, and does not ask the store for anything later.
 
-use super::Record;
-use super::files::{Frames, open_name, segment_name};
+use super::files::{Frames, OTHERS, open_name, segment_name};
+use super::{Entry, Frame, Record, Writer};
 use crate::Error;
 use protocol::{Height, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
-impl Record {
-    /// How far each shard is recorded, whatever holes lie before that. If damage to the open segment may have had a shard's
-    /// last blocks, that counts as one more.
-    pub fn heights(&self) -> Result<BTreeMap<ShardId, Height>, Error> {
-        let tips = self.newest_tips()?;
-        let mut heights = BTreeMap::from_iter(tips.iter().map(|(&shard, tip)| (shard, tip.id.height)));
-        let Some(frames) = self.open_segment()? else { return Ok(heights) };
-        let (mut offset, mut in_doubt) = (frames.at(0)?.map_or(0, |head| head.position.end()), BTreeSet::new());
-        while let Some(frame) = frames.entry_from(offset)? {
-            if frame.position.offset > offset {
-                in_doubt.extend(heights.keys().copied());
-            }
-            in_doubt.remove(&frame.shard);
-            heights.insert(frame.shard, frame.height);
-            offset = frame.position.end();
+/// Of the copy of an open segment that a writer has cut at some damage.
+const SUFFIX: &str = ".cut";
+
+type Heights = BTreeMap<ShardId, Height>;
+
+pub(super) fn number_of_cut(name: &str) -> Option<u64> {
+    name.rsplit('/').next()?.strip_suffix(SUFFIX)?.split('-').next()?.parse().ok()
+}
+
+/// How far an open segment has each shard, and whether entries lie behind damage. If that may have had a shard's last
+/// blocks, it counts as one more.
+fn heights_in(frames: &Frames) -> Result<(Heights, bool), Error> {
+    let (head, mut in_doubt, mut is_damaged) = (frames.at(0)?, BTreeSet::new(), false);
+    let tips = head.as_ref().map(Frame::head).transpose()?.map(|it| it.tips).unwrap_or_default();
+    let mut heights = Heights::from_iter(tips.into_iter().map(|(shard, tip)| (shard, tip.id.height)));
+    let mut offset = head.map_or(0, |it| it.position.end());
+    while let Some(frame) = frames.entry_from(offset)? {
+        if frame.position.offset > offset {
+            in_doubt.extend(heights.keys().copied());
+            is_damaged = true;
         }
-        heights.iter_mut().filter(|(shard, _)| in_doubt.contains(*shard)).for_each(|(_, it)| *it = it.next());
+        in_doubt.remove(&frame.shard);
+        heights.insert(frame.shard, frame.height);
+        offset = frame.position.end();
+    }
+    heights.iter_mut().filter(|(shard, _)| in_doubt.contains(*shard)).for_each(|(_, it)| *it = it.next());
+    Ok((heights, is_damaged))
+}
+
+fn raise(heights: &mut Heights, others: impl IntoIterator<Item = (ShardId, Height)>) {
+    for (shard, height) in others {
+        heights.entry(shard).and_modify(|it| *it = height.max(*it)).or_insert(height);
+    }
+}
+
+impl Writer {
+    /// Takes back the blocks that still follow their shards' tips.
+    pub(super) fn append_again(&self, frames: Vec<Frame>) -> Result<(), Error> {
+        if frames.is_empty() {
+            return Ok(());
+        }
+        for frame in frames {
+            let (entry, tip) = (frame.entry()?, self.tip(frame.shard));
+            if matches!((&entry, tip), (Entry::Blocks { run, .. }, Some(tip)) if run.blocks[0].header.parent_id() == tip.id)
+            {
+                self.append(frame.shard, &entry);
+            }
+        }
+        self.sync().map(drop)
+    }
+
+    /// A shard whose blocks were lost to damage in an open segment, and have not been fetched again.
+    pub fn shard_cut_short(&self) -> Result<Option<ShardId>, Error> {
+        let lacks = |&(shard, height): &(_, _)| self.tip(shard).is_none_or(|it| !it.has_ended && it.id.height < height);
+        Ok(self.record().heights_behind_damage()?.into_iter().find(lacks).map(|it| it.0))
+    }
+}
+
+impl Record {
+    /// How far each shard has been recorded, whatever has been lost before that.
+    pub fn heights(&self) -> Result<Heights, Error> {
+        let mut heights = self.heights_behind_damage()?;
+        raise(&mut heights, self.newest_tips()?.into_iter().map(|(shard, tip)| (shard, tip.id.height)));
+        raise(&mut heights, self.open_segment()?.as_ref().map(heights_in).transpose()?.unwrap_or_default().0);
         Ok(heights)
     }
 
-    /// Fails if the open segment has entries behind damage, which a [`Writer`](super::Writer) would cut off.
-    pub fn require_whole_end(&self) -> Result<(), Error> {
-        let (Some(frames), mut offset) = (self.open_segment()?, 0) else { return Ok(()) };
+    /// The same, only by open segments that are damaged, or have been.
+    pub(crate) fn heights_behind_damage(&self) -> Result<Heights, Error> {
+        let mut heights = Heights::new();
+        let cuts = self.list(OTHERS)?.into_iter().filter_map(|name| Some(self.frames(&name, number_of_cut(&name)?)));
+        for frames in cuts.chain([self.open_segment()]) {
+            if let Some((shown, true)) = frames?.as_ref().map(heights_in).transpose()? {
+                raise(&mut heights, shown);
+            }
+        }
+        Ok(heights)
+    }
+
+    /// Before a writer cuts the open segment. Validators may be gone, so if entries lie behind its damage, it keeps a copy,
+    /// and returns those.
+    pub(super) fn keep_what_is_cut(&self) -> Result<Vec<Frame>, Error> {
+        let (Some(frames), mut offset, mut behind) = (self.open_segment()?, 0, Vec::new()) else {
+            return Ok(Vec::new());
+        };
         while let Some(frame) = frames.at(offset)? {
             offset = frame.position.end();
         }
-        frames.entry_from(offset)?.map_or(Ok(()), |_| Err(frames.damage_at(offset)))
+        let damage = frames.damage_at(offset);
+        while let Some(frame) = frames.entry_from(offset)? {
+            offset = frame.position.end();
+            behind.push(frame);
+        }
+        if let Some(last) = behind.last() {
+            let (name, bytes) = (
+                format!("{OTHERS}/{:010}-{:08x}{SUFFIX}", last.position.segment, last.position.check),
+                frames.read(0..frames.len)?,
+            );
+            self.add(&name, |file| file.write_all(&bytes.unwrap_or_default()))?;
+            tracing::warn!("{damage}. A copy is kept as {name}, and what it lacks is fetched again");
+        }
+        Ok(behind)
     }
 
     /// Its store alone, if an archive has gone on there from another folder.

@@ -72,7 +72,7 @@ impl Frames {
         file.sync_data().map_err(failure(&self.path))
     }
 
-    fn read(&self, range: Range<u64>) -> Result<Option<Vec<u8>>, Error> {
+    pub fn read(&self, range: Range<u64>) -> Result<Option<Vec<u8>>, Error> {
         match &self.content {
             _ if range.end > self.len => Ok(None),
             Content::Fetched(bytes) => Ok(Some(bytes[range.start as usize..range.end as usize].to_vec())),

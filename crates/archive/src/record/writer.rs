@@ -82,6 +82,7 @@ impl Writer {
         record.store.iter().try_for_each(|store| store.require_apart(Path::new(""), folder))?;
         require_files_in_new_store(&record, folder)?;
         prepare(&record)?;
+        let behind_damage = record.keep_what_is_cut()?;
         let open = Open::recover(&record, folder)?;
         let writer = Self {
             appended: Appended { drafts: Vec::new(), bytes: 0, tips: open.tips.clone() }.into(),
@@ -92,6 +93,7 @@ impl Writer {
             record,
             _lock: guard,
         };
+        writer.append_again(behind_damage)?;
         // On a full disk this is tried again as files leave.
         writer.remember_store().ok();
         Ok(Some(writer))

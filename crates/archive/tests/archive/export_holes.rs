@@ -130,9 +130,15 @@ fn damage_before_the_last_frame_of_the_open_segment_ends_no_export_in_silence() 
             let mut bytes = whole.clone();
             bytes[frame.position.offset as usize + place] ^= 1;
             fs::write(&path, bytes).unwrap();
-            let record = [it.folder.path().into()];
-            assert!(it.site.attempt(Remains::default(), &record).is_err_and(|why| why.contains("--accept-gaps")));
-            assert!(has_lost_blocks(&it.site.attempt(after_disaster(), &record).unwrap(), A));
+            let restarted = TempDir::new().unwrap();
+            copy(it.folder.path(), restarted.path());
+            drop(open(&it.world, restarted.path(), None).unwrap());
+            let [before, after] = [it.folder.path(), restarted.path()].map(|record| {
+                let refusal = it.site.attempt(Remains::default(), &[record.into()]);
+                assert!(refusal.is_err_and(|why| why.contains("--accept-gaps")));
+                it.site.attempt(after_disaster(), &[record.into()]).unwrap()
+            });
+            assert!(has_lost_blocks(&before, A) && has_lost_blocks(&after, A) && before.balances == after.balances);
         }
     }
 }

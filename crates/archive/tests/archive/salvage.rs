@@ -1130,7 +1130,9 @@ async fn follow_knowing<'a, 'b, 'c>(
     let is_at_tip = |it: &Progress| it.shard == A && (it.retired || it.height == world.chain(A).tip().id().height);
     let has_caught_up = async {
         let began = Instant::now();
-        while !books.archive.progress().unwrap().iter().any(is_at_tip) && began.elapsed() < patience {
+        // A retired shard's blocks are in doubt until its end, which is written after them.
+        let is_done = |it: &Progress| is_at_tip(it) && (it.retired || !world.directory().is_retired(A));
+        while !books.archive.progress().unwrap().iter().any(is_done) && began.elapsed() < patience {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };

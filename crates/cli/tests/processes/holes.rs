@@ -114,9 +114,12 @@ fn an_index_is_not_given_up_for_a_record_whose_open_segment_is_damaged() {
     let place = bytes.len() / 4;
     bytes[place] ^= 1;
     fs::write(&open, &bytes).unwrap();
-    let refusal = rig.shell.command("archive --reindex").output().unwrap();
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("is damaged") && !refusal.status.success());
-    assert!(fs::read(&open).unwrap() == bytes);
+    // The second finds the segment cut, as after a start of the archive.
+    for _ in 0..2 {
+        let refusal = rig.shell.command("archive --reindex").output().unwrap();
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("damage") && !refusal.status.success());
+    }
+    await_found(&rig, &payments);
     let _archive = Service::start(&rig, ARCHIVE);
     await_found(&rig, &rig.pay(&rig.further_fares(1)));
     await_found(&rig, &payments);
