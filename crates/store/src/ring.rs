@@ -29,9 +29,15 @@ mod linux {
     use std::os::fd::AsRawFd;
 
     thread_local! {
-        /// Deferred work wakes the thread only when all that it waits for has ended.
-        static RING: RefCell<Option<IoUring>> =
-            RefCell::new(IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(4).ok());
+        static RING: RefCell<Option<IoUring>> = RefCell::new(working_ring().ok());
+    }
+
+    fn working_ring() -> io::Result<IoUring> {
+        // Deferred work wakes the thread only when all that it waits for has ended.
+        let ring = IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(4)?;
+        // A seccomp filter may let a ring be made and refuse its use. That must show before any write is in it.
+        ring.submit()?;
+        Ok(ring)
     }
 
     fn may_try_again(error: &io::Error) -> bool {

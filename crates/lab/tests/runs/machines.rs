@@ -55,6 +55,15 @@ fn so_does_one_whose_sync_fails_on_the_thread_for_slow_syncs() {
     });
 }
 
+#[test]
+fn validators_that_may_make_a_ring_but_not_use_it_write_without_one() {
+    let siege = Siege::prepare(|_| ());
+    for id in (0..7).map(seat) {
+        fs::write(siege.network.folder(id).join("mishaps.unusable-rings"), "").unwrap();
+    }
+    siege.start().under_load(2, |_| ());
+}
+
 struct Mounted(PathBuf);
 
 impl Drop for Mounted {

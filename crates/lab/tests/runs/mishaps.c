@@ -3,6 +3,7 @@
 // A third number has the process killed after that many writes, counted from the first batch of its log's next segment.
 // A negative error makes syncs slow, and fails those that the validator then leaves to its second thread.
 // If there is a file of that name with `.no-rings` after it, io_uring is refused, as in a container. Only then can writes be counted.
+// With `.unusable-rings`, a ring can be made, and its use is refused.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -91,5 +92,7 @@ __attribute__((constructor)) static void begin(void) {
     char path[4096];
     snprintf(path, sizeof path, "%s.no-rings", getenv("MISHAPS"));
     if (!access(path, F_OK)) fail_calls(SYS_io_uring_setup, EPERM, 0);
+    snprintf(path, sizeof path, "%s.unusable-rings", getenv("MISHAPS"));
+    if (!access(path, F_OK)) fail_calls(SYS_io_uring_enter, EPERM, 0);
     pthread_create(&thread, NULL, watch, getenv("MISHAPS"));
 }
