@@ -6,7 +6,7 @@ use crate::packed::Records;
 use crate::{Account, Accounts, Holding, Ledger, Pipeline};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Address, Amount, Bucket, Owners};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use triomphe::Arc;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -58,29 +58,34 @@ impl Edits {
         decode(&self.0).expect("they are our own").into_iter()
     }
 
-    /// Those of consecutive blocks, with one edit for each account.
+    /// Those of consecutive blocks, with one edit for each account. It decodes one bucket's at a time, since a table of all
+    /// would take several times their size.
     pub fn merge<'a>(blocks: impl Iterator<Item = &'a Self>) -> Vec<BucketEdits> {
-        let (mut patch, mut latest) = (Patch::default(), HashMap::<_, _, foldhash::fast::RandomState>::default());
-        for (bucket, edit) in blocks.flat_map(Self::iter) {
-            match edit {
-                Edit::Account(address, balance, records) => {
-                    let (_, last_balance, last_records) = latest.entry(address).or_insert((bucket, None, None));
-                    (*last_balance, *last_records) = (balance.or(*last_balance), records.or(last_records.take()));
-                }
-                Edit::Gone => {
-                    latest.retain(|_, it| it.0 != bucket);
-                    patch.push(bucket, &edit);
-                }
-                Edit::Owners(_) => patch.push(bucket, &edit),
-            }
-        }
-        let mut accounts = Vec::from_iter(latest.iter_mut());
-        accounts.sort_unstable_by_key(|(address, _)| *address);
-        for (&address, (bucket, balance, records)) in accounts {
-            patch.push(*bucket, &Edit::Account(address, *balance, records.take()));
-        }
-        patch.0.into_iter().map(|(bucket, runs)| BucketEdits(bucket, runs.concat())).collect()
+        let mut patch = Patch::default();
+        blocks.flat_map(Self::iter).for_each(|(bucket, edit)| patch.push(bucket, &edit));
+        patch.0.into_iter().map(|(bucket, runs)| BucketEdits(bucket, merged(&runs.concat()))).collect()
     }
+}
+
+fn merged(of_a_bucket: &[u8]) -> Vec<u8> {
+    let (mut bytes, mut latest) = (Vec::new(), BTreeMap::new());
+    for edit in decode(of_a_bucket).expect("they are our own") {
+        match edit {
+            Edit::Account(address, balance, records) => {
+                let (last_balance, last_records) = latest.entry(address).or_insert((None, None));
+                (*last_balance, *last_records) = (balance.or(*last_balance), records.or(last_records.take()));
+            }
+            Edit::Gone => {
+                latest.clear();
+                append(&edit, &mut bytes);
+            }
+            Edit::Owners(_) => append(&edit, &mut bytes),
+        }
+    }
+    for (address, (balance, records)) in latest {
+        append(&Edit::Account(address, balance, records), &mut bytes);
+    }
+    bytes
 }
 
 impl Patch {
