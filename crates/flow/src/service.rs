@@ -30,6 +30,8 @@ const BUSY_LASTS: Duration = Duration::from_secs(1);
 const BACKING_TAKES: Duration = Duration::from_millis(250);
 /// A new leader takes a burst before it turns anyone away. An overload that is back within this time is the same one.
 const OVERLOAD_RESUMES_WITHIN: Duration = Duration::from_secs(3);
+/// The same under one leader.
+const LONGEST_LULL: Duration = Duration::from_millis(400);
 /// At two thirds of its rate, a shard takes twice as long to catch up as it has stalled. It is given no more than this.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(40);
 
@@ -219,7 +221,9 @@ impl Service {
         if is_leader && (resumes || self.is_backed(now) || self.followers_say_busy(BACKING_TAKES, now)) {
             self.backed_at = Some(now);
         }
-        let fresh = || Overload { began: now, is_proven: resumes, ..Overload::default() };
+        // A leader that times its light rounds turns a crowd away at once, and then nobody for a moment.
+        let is_proven = resumes || self.proven_at.is_some_and(|at| now.since(at) <= LONGEST_LULL);
+        let fresh = || Overload { began: now, is_proven, ..Overload::default() };
         self.overload = unbroken.or_else(|| self.seems_overloaded(now).then(fresh));
     }
 
