@@ -9,6 +9,8 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [virtual-clock.md](virtual-clock.md) | exact waits under faults, on any host |
 | [voting.md](voting.md) | what a block's votes and certificates cost |
 | [direct-ballots.md](direct-ballots.md) | a receipt in three trips, and four with a seat down |
+| [a-budget-of-ballots.md](a-budget-of-ballots.md) | which clients get them, when there are too many |
+| [fewer-blocks-on-a-wide-network.md](fewer-blocks-on-a-wide-network.md) | what a far seat and close blocks cost |
 | [failure-detector.md](failure-detector.md) | a short timeout that a slow machine does not trip |
 | [view-change.md](view-change.md) | what a lost leader costs, trip by trip |
 | [overload.md](overload.md) | when a leader says `busy`, and what busy payers get |

@@ -120,10 +120,11 @@ Of the 60, the pacer has 9 (it had 16), the queue 4 (6), and the client's `Servi
 - **L1 Stable leader.** One leader a view, with up to `WINDOW` blocks above its lock, and thrice that above the final block. No block is proposed or voted for
   on top of 6 MiB that is not final. Whoever ended an epoch leads view 0 of the next, and views rotate from there. Whoever had given it up suspects it at once, and votes for no further end of its.
   1. *Pacing.* Blocks come every second, and 4 to 60 ms apart under load: [40 times as far](pacing-by-the-run-queue.md) as the leader's turns wait for a processor, or six times as far as a typical follower's vote is later than its quickest, and twice that on a full machine.
+     Up to a round trip and 20 ms, a wait for a processor [counts thrice](fewer-blocks-on-a-wide-network.md).
      Only a leader whose own ballots queue goes beyond 18 ms for the votes. From 30 ms, the **pressure is high**, and a block waits for overdue votes.
      From 128 to 8,192 entries may await their votes: what the shard serves in two unloaded rounds, and 23 ms or two stalls. Before a cut of a third stands, the leader times two
      light blocks. If those are slow too, the delay is not its load's, and the window grows instead. All this is timed by the leader, and rests on nobody's word.
-  2. *Direct ballots.* It names the clients that wait for a block: at most six, if congested. Each validator sends them its `Vote` and `Commit`, once (S7).
+  2. *Direct ballots.* It names the clients that wait for a block: six, or more within [a budget](a-budget-of-ballots.md). Each validator sends them its `Vote` and `Commit`, once (S7).
      The leader adds the header and paths, and they verify that as a receipt (M5).
      A gateway asks for a shard's ballots only while it brings a sixth of that shard's fares, or its receipts take 60 ms without them.
   3. *Second round.* The leader hands out the lock, after a short wait for the last two votes. While a seat has missed three blocks, votes go to all, as `Open`s do,

@@ -144,8 +144,8 @@ With 28 gateways that is up to 196 packets a block. The tunnel's thread fills fi
 | Validators' cores; µs a fare | 43; 430 | 26; 256 |
 | The least window | 128 | 1,024 |
 
-That is one run of each, and this tunnel carries far fewer packets than a network card. But the rule has no bound of its own, and [sizing](../../docs/sizing.md#a-million-gates) advises 36 gateways for a million gates. **It is not mended.**
-A budget of ballots a second for each leader is what we would try. The setting is not enough at higher rates: 32% of receipts were direct again at 200,000, and 41% at 300,000.
+That is one run of each, and this tunnel carries far fewer packets than a network card. But the rule has no bound of its own, and [sizing](../../docs/sizing.md#a-million-gates) advises 36 gateways for a million gates. Ballots have since been given [a budget](../decisions/a-budget-of-ballots.md).
+The setting is not enough at higher rates: 32% of receipts were direct again at 200,000, and 41% at 300,000.
 
 ### A site's return
 

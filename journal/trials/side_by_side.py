@@ -51,7 +51,7 @@ def play(seconds: int, nth: int, programs: str) -> str:
             time.sleep(10)
             idle, before = memory(pids), cpu_us(pids)
             load = ["--rate", str(RATE), "--seconds", str(seconds), *ACCOUNTS]
-            command = [lab, "run", "--network", network, "--out", Path(folder, "out"), *load]
+            command = [lab, "run", "--network", str(network), "--out", f"{folder}/out", *load]
             done = subprocess.run(command, capture_output=True, text=True, check=False)
             each = (cpu_us(pids) - before) / RATE / seconds
             ending = done.stderr[-300:] if done.returncode else ""
