@@ -42,3 +42,4 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [what-binds-rush-hour.md](what-binds-rush-hour.md) | each missed target of the validators, and what stands in its way |
 | [closing-figures.md](closing-figures.md) | in turn with `054f3004`, CometBFT and the floor: the runs behind the benchmarks |
 | [history-at-full-size.md](history-at-full-size.md) | an archive for ten minutes at 100,000 fares a second, quicker statements, and power cuts of a real disk |
+| [packed-against-054f3004.md](packed-against-054f3004.md) | why packed validators took more CPU and memory than the release before |
