@@ -23,15 +23,19 @@ A client that overstates its wait takes another's place, which costs that one a 
 | Nobody is named once votes are half a round trip late | Built. On full links it served 4% more, but only 6 of 12 seeds kept a short queue, for 8 |
 | A validator in each site gathers the votes, and gives its gateways one certificate | Not built. It would give every gateway three trips, for 18 more packets a block. It needs a new message, and a validator beside each gateway. This is what we would try next |
 
-## What it gains by itself
+## What it gains
 
-On the virtual clock: one shard in four sites, at its share of 100,000 a second, with syncs of 2 ms and 2 ms of jitter. One seed. A packet to a gateway is a ballot or a receipt.
+On the virtual clock, with the loads of `sim/timed/packets.rs`: one shard in four sites, and one seed. Gateways bring a shard's share of 100,000 a second, with 2 ms of jitter.
+Cells give the packets a fare, to gateways and between validators, and then p50 / p99 in ms. `77ee07ed` also has [fewer second rounds](fewer-blocks-on-a-wide-network.md).
 
-| Gateways | `32b0f75c`: packets to gateways, a fare; p50 / p99 | With the first budget alone | With [fewer second rounds](fewer-blocks-on-a-wide-network.md) too |
-|---|---|---|---|
-| 28 | 5.8; 51 / 66 | 2.5; 56 / 84 | 1.7; 57 / 88 |
-| 100 | 6.6; 52 / 69 | 2.8; 57 / 88 | not run |
+| Through | `32b0f75c` | `77ee07ed` |
+|---|---|---|
+| 6 gateways | 2.6; 1.6; 50 / 65 | 1.8; 0.6; 50 / 64 |
+| 28 | 5.6; 1.4; 51 / 66 | 1.6; 0.7; 59 / 90 |
+| 100 | 6.3; 1.2; 52 / 71 | 1.9; 0.6; 60 / 89 |
+| 100 clients that always subscribe, at 6,000 a second | 12.1; 1.3; 43 / 50 | 2.3; 0.4; 47 / 72 |
 
-Those links never fill, so the table shows the price, and not what is spared. The first budget had one rate for each band of pressure. Receipts still grow with the gateways, up to one packet a fare.
+By itself, an earlier form of the budget took 28 gateways from 5.8 packets to 2.5, and 100 from 6.6 to 2.8.
+**These links never fill, so the waits show only the price:** about 24 ms of p99 through 28 gateways, on a network that could have carried every ballot.
 
 No setting became needless. `shortest_block_interval_ms` still fixes the spacing for measurements, and saves processors that are paid for by use.

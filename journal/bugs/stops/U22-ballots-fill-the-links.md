@@ -8,4 +8,4 @@
 
 **Tests.** `sim/timed/packets.rs` counts the packets with 6, 28 and 100 gateways.
 
-**Cost.** Gateways that are left out wait one more trip. Where links have room for all ballots, the p99 through 28 gateways rises from 66 ms to about 87, on the virtual clock with 2 ms of jitter.
+**Cost.** Gateways that are left out wait one more trip. Where links have room for all ballots, the p99 through 28 gateways rises from 66 ms to 90, on the virtual clock with 2 ms of jitter.
