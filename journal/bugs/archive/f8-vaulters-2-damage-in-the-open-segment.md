@@ -13,4 +13,8 @@ Now every writer keeps a copy under `files/` before it cuts, and takes back the 
 
 **Tests.** `export_holes::damage_before_the_last_frame_of_the_open_segment_ends_no_export_in_silence`, and `holes::an_index_is_not_given_up_for_a_record_whose_open_segment_is_damaged`.
 
-**What is left.** Damage to the very last frame cannot be told from a torn write. That frame has about a quarter of a second of one shard.
+Damage that reaches the file's end counts too, as zeros do: `export_holes::zeros_up_to_the_end_of_the_open_segment_end_no_export_in_silence`.
+
+**Cost.** A power cut can leave such an end. An export from that record then takes `--accept-gaps`, unless another source has later blocks of every shard.
+
+**What is left.** A file that is cut short, or a last frame whose length is damaged, cannot be told from a write that is under way.

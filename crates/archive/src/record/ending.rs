@@ -16,7 +16,7 @@ pub(super) fn number_of_cut(name: &str) -> Option<u64> {
     name.rsplit('/').next()?.strip_suffix(SUFFIX)?.split('-').next()?.parse().ok()
 }
 
-/// How far an open segment has each shard, and whether entries lie behind damage. If that may have had a shard's last
+/// How far an open segment has each shard, and whether it is damaged. If that may have had a shard's last
 /// blocks, it counts as one more.
 fn heights_in(frames: &Frames) -> Result<(Heights, bool), Error> {
     let (head, mut in_doubt, mut is_damaged) = (frames.at(0)?, BTreeSet::new(), false);
@@ -32,8 +32,17 @@ fn heights_in(frames: &Frames) -> Result<(Heights, bool), Error> {
         heights.insert(frame.shard, frame.height);
         offset = frame.position.end();
     }
+    if ends_in_damage(frames, offset)? {
+        in_doubt.extend(heights.keys().copied());
+        is_damaged = true;
+    }
     heights.iter_mut().filter(|(shard, _)| in_doubt.contains(*shard)).for_each(|(_, it)| *it = it.next());
     Ok((heights, is_damaged))
+}
+
+/// A frame that is being written, or was copied meanwhile, is cut short. One that has all its bytes and is not whole is damaged.
+fn ends_in_damage(frames: &Frames, offset: u64) -> Result<bool, Error> {
+    Ok(frames.at(offset)?.is_none() && frames.position_at(offset)?.is_some_and(|it| it.end() <= frames.len))
 }
 
 fn raise(heights: &mut Heights, others: impl IntoIterator<Item = (ShardId, Height)>) {
@@ -86,8 +95,8 @@ impl Record {
         Ok(heights)
     }
 
-    /// Before a writer cuts the open segment. Validators may be gone, so if entries lie behind its damage, it keeps a copy,
-    /// and returns those.
+    /// Before a writer cuts the open segment. Validators may be gone, so if that is damaged, it keeps a copy, and
+    /// returns the entries behind the damage.
     pub(super) fn keep_what_is_cut(&self) -> Result<Vec<Frame>, Error> {
         let (Some(frames), mut offset, mut behind) = (self.open_segment()?, 0, Vec::new()) else {
             return Ok(Vec::new());
@@ -100,12 +109,10 @@ impl Record {
             offset = frame.position.end();
             behind.push(frame);
         }
-        if let Some(last) = behind.last() {
-            let (name, bytes) = (
-                format!("{OTHERS}/{:010}-{:08x}{SUFFIX}", last.position.segment, last.position.check),
-                frames.read(0..frames.len)?,
-            );
-            self.add(&name, |file| file.write_all(&bytes.unwrap_or_default()))?;
+        if !behind.is_empty() || ends_in_damage(&frames, offset)? {
+            let bytes = frames.read(0..frames.len)?.unwrap_or_default();
+            let name = format!("{OTHERS}/{:010}-{:08x}{SUFFIX}", frames.number, crc32fast::hash(&bytes));
+            self.add(&name, |file| file.write_all(&bytes))?;
             tracing::warn!("{damage}. A copy is kept as {name}, and what it lacks is fetched again");
         }
         Ok(behind)

@@ -38,7 +38,7 @@ pub(super) struct Frames {
     content: Content,
     path: PathBuf,
     /// That of a segment, or a snapshot's height.
-    number: u64,
+    pub number: u64,
     pub len: u64,
 }
 

@@ -142,3 +142,24 @@ fn damage_before_the_last_frame_of_the_open_segment_ends_no_export_in_silence() 
         }
     }
 }
+
+#[test]
+fn zeros_up_to_the_end_of_the_open_segment_end_no_export_in_silence() {
+    let mut it = Recorded::new();
+    it.keep();
+    let path = it.folder.path().join("0000000000.open");
+    let before = fs::read(&path).unwrap().len();
+    it.travel();
+    it.keep();
+    let whole = fs::read(&path).unwrap();
+    for (from, restarts) in [(before, false), (before + 50, false), (before, true)] {
+        let record = TempDir::new().unwrap();
+        copy(it.folder.path(), record.path());
+        let mut bytes = whole.clone();
+        bytes[from..].fill(0);
+        fs::write(record.path().join("0000000000.open"), bytes).unwrap();
+        restarts.then(|| drop(open(&it.world, record.path(), None).unwrap()));
+        let refusal = it.site.attempt(Remains::default(), &[record.path().into()]);
+        assert!(refusal.is_err_and(|why| why.contains("--accept-gaps")));
+    }
+}
