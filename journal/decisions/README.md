@@ -12,6 +12,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [a-budget-of-ballots.md](a-budget-of-ballots.md) | which clients get them, when there are too many |
 | [fewer-blocks-on-a-wide-network.md](fewer-blocks-on-a-wide-network.md) | what a far seat and close blocks cost |
 | [failure-detector.md](failure-detector.md) | a short timeout that a slow machine does not trip |
+| [one-rule-for-patience.md](one-rule-for-patience.md) | a leader gets the time that a quorum needs, however slow its disks and links |
 | [view-change.md](view-change.md) | what a lost leader costs, trip by trip |
 | [overload.md](overload.md) | when a leader says `busy`, and what busy payers get |
 | [believing-busy.md](believing-busy.md) | when a client gives up a fare that is told `busy` |

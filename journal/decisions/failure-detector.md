@@ -85,7 +85,7 @@ Real processes could be run only beside other work, at a load average of about 1
 - **L3 Reasons to suspect.** A leader that keeps fares waiting is replaced, and nothing that it holds back makes its followers more patient.
   1. *Measure.* The **allowance** is four times the worst delay that you have met yourself, in waking or in syncing a ballot: in the last half second, or three times in the last five.
      One that sixteen quick ballots have followed counts only once.
-     A proposal counts as a delay of 0.35 ms for each entry beyond 50, up to 50 ms, since the leader must send it six times.
+     A proposal counts as a delay of 0.35 ms for each entry beyond 50, up to 50 ms, since the leader must send it six times. In a view's first 1.5 s it counts for no more than earlier delays did.
      The **timeout** is 60 ms, three round trips to a quorum, or 40 ms plus the allowance, whichever is longest. The **long timeout** is at least 200 ms plus four round trips,
      and stands in for it in a quiet shard, whose blocks are over 90 ms apart. The timeout doubles from the third failed view in a row, and comes down again.
   2. *Hold the leader to these,* unless you were paused yourself:
@@ -103,18 +103,19 @@ Real processes could be run only beside other work, at a load average of about 1
 
      After a proposal with a move's parcels, the leader may be silent for up to 200 ms more, while it sends the other copies. The allowance is then at least as long.
 
-     A disk **crawls** once two syncs in a row have taken 750 ms, and heartbeats say so. While three do, counting up to two validators that are gone, no quorum is quick, whoever leads. The timeout for finality is then 15 s,
-     service is not judged, and no proposal goes ahead of a view's first lock. Those whose own disks crawl also bear with a leader that is late or silent for that long. While it is silent they go on syncing, to learn when their disks are quick again.
+     [Slow disks and far followers](one-rule-for-patience.md) lengthen all of these. A **round** is three syncs and a round trip and a quarter of the slowest follower that the leader needs. A block gets two, a fare four, any other entry six,
+     and a new view one, two and then four. A leader may be silent for two of its syncs, if a quorum's take as long. Service is not judged while disks take 400 ms of a round.
+     A follower with a slow disk goes on syncing while the leader is silent, to learn when it is quick again.
 
   3. *Blame it for no queue.* Forward at most 16 fares at a time, which go first, and watch 16 other entries, in turn.
-  4. *Suspect it at once* if its link closes, if it suspects itself or takes no part, bloats the memory of transfers (M8), lets governance's time leap (G4), or proposes a bad block.
+  4. *Suspect it at once* if its link closes, if it suspects itself or takes no part, bloats the memory of transfers (M8), lets governance's time leap (G4), has a wrong clock (L6), or proposes a bad block.
   5. *Pass on **proof** once, and report it (G4):* two signed proposals for one height, which heartbeats bring together, or one with a forged signature in its block.
      It holds in its own epoch, and costs the liar one turn as leader. A further one must be from the current view.
 
 ### A leader that clients go round (L3)
 
 Sixteen fares at a time cannot carry a shard's load, so a leader must not get by on serving its followers. A client turns to them only when the leader
-fails it: a fare is unusually late, and is overtaken or no receipts come at all. It [learns what is usual](hedging.md), up to 500 ms. A follower suspects the leader
+fails it: a fare is unusually late, and is overtaken or no receipts come at all. It [learns what is usual](hedging.md), up to 500 ms or three round trips. A follower suspects the leader
 
 1. if most fares paid in a shard that is not quiet have been brought to it, for over a timeout. This counts twice in a row, and then once in 30 s;
 2. or after 20 **detours**, of which one is forgiven every 500 ms. A detour is each 100 ms in which it has a client's fare with the leader, answers one from memory,

@@ -27,3 +27,5 @@ The rule only puts a decision off. Without it, a liar can have a sound validator
 **Tests.** In `client/tests/misled/challenges.rs`, the three tests whose names begin with `a_dead_` and end in `_s_behind` are expected to fail. Each also checks that the seat is filled once the clocks are right.
 `a_dead_standby_is_passed_over_beside_two_liars_or_two_wrong_clocks` has the first two rows.
 `two_liars_and_machines_that_stood_still_put_no_replacement_off` shows that a machine that stood still takes its word back at the next report.
+
+**The last row is mended.** A leader that is 4 s behind now [dates its blocks by its peers' clocks](../stops/f8-liars-4-clocks-apart-and-slow-disks.md). Its test is an ordinary one, and the other two are still expected to fail.

@@ -22,3 +22,8 @@ Followers hold this in memory. So if fewer than three have run since the loss, a
 A new process now takes the first seat to have been lost if another leads, and so does one that leaves a view for a muster (`so_does_it_after_all_seven_have_restarted`).
 It cannot know that the first seat was deposed for lying, so such a liar gets one more turn after three have restarted. Restarts that are over 45 s apart still hand nothing back, since each wishes alone.
 On the virtual clock, in four sites, the six changes cost a fare at most 153 ms.
+
+## Restarts that are far apart
+
+A wish that has lapsed now comes again after twice as long, and so meets those of peers that have run for longer (`so_does_it_if_the_others_restart_a_minute_apart`). A leader that stepped down, as after a quick restart, is owed the lead too.
+Each shard also waits 200 ms more for each of its number, up to 10 s, so that a fleet's hand-backs do not all fall into the same second. That has not been measured on a fleet.

@@ -14,7 +14,18 @@ The longest wait in ms, with a lying leader and follower in each of two shards, 
 | before | 220, 715, **1,181,** 189, **808,** 410, 639, 408, 560 |
 | after | 220, 715, **300,** 189, **242,** 410, 639, 408, 560 |
 
-**What is left.** In the three seeds that are over 550, the second liar is the next leader, and it takes up to 470 ms to depose. The lie `censor` is alike: four of nine seeds are over 550 and the worst is 692, where `054f3004` has none and 531.
-We suspect the time that a new leader gets for its backlog, which [now covers forwarded fares](N4-a-long-overload-changes-leaders.md#on-many-machines). That was not tried apart.
+## Two liars that lead in turn
 
-**Test.** `liars_that_keep_a_views_start_from_its_leader_cost_no_second_change`.
+With the liars in seats 0 and 1, an independent test had 10 to 12 of 30 seeds over 550 ms, and up to 890. The suspect was right, and there were three more causes.
+
+| Change, each on top of the last | Longest wait under `censor`, ms |
+|---|---|
+| before | 888 in 6 seeds |
+| A new leader's large blocks lengthen no timeout. Its backlog had bought it 480 ms and more | 593 in 12 seeds, 640 in 30 with the next |
+| A forwarded fare is overdue once it is left out of the last block that could be in time; no margin for an unfinished large block | 575 |
+| An epoch's last block gets no time for a late announcement, since its finality is announced at once | 538 |
+| The leaders between that block's proposer and its finisher stay deposed in the next epoch | with a mute successor, 658 before and 476 after |
+
+`withhold` then had 517 at worst, and `junk` 499. An honest new leader's backlog still excuses its silence for up to 100 ms, and it keeps the timeout that the last leader had.
+
+**Test.** `liars_that_keep_a_views_start_from_its_leader_cost_no_second_change`, and the rows `the_leader_and_its_successor_…` of `sim/timed/table.rs`.

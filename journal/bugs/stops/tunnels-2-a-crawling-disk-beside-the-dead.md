@@ -13,3 +13,5 @@ On real processes the first case now pays after 19 s, and fares of the second wa
 **Cost.** Two liars and one dead validator can give a leader 30 s for each block. Those three can stop the shard anyway.
 
 **Tests.** `so_are_they_if_fewer_crawl_and_the_rest_of_three_are_gone` gave all 18 fares up without the fix. The faults of `a_leader_that_hangs_just_after_slow_syncs_is_soon_replaced` cost 12.7 s without it, and 15 ms with it.
+
+The flag for a crawling disk has since given way to [one rule](../../decisions/one-rule-for-patience.md).

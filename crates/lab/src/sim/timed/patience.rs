@@ -3,6 +3,7 @@
 
 use super::Figures;
 use super::tests::figures;
+use protocol::fixtures::expected_failure;
 
 const SYNCS_MS: [u64; 7] = [30, 100, 240, 450, 650, 1_400, 3_000];
 const ALL: &str = "0+1+2+3+4+5+6";
@@ -92,4 +93,12 @@ fn a_far_follower_that_every_quorum_needs_costs_a_few_leaders_at_most() {
             assert!(figures.view_changes <= 4, "{others} {delay_ms}\n{figures}");
         }
     }
+}
+
+#[test]
+fn a_move_over_thin_links_changes_no_leader() {
+    let faults = format!("500,throttle,all,{ALL},2 1000,move,0,,50>1 1000,await,gov,,done");
+    let figures = figures("--shards 2 --wallets 20000 --rate 20 --seconds 40 --rtt-ms 20", &faults);
+    assert!(figures.view_changes <= 50 && figures.longest_stop_ms.ms().unwrap() <= 1_500.0, "{figures}");
+    expected_failure("U61", "the lead goes round", || assert!(figures.view_changes == 0, "the lead goes round"));
 }

@@ -80,6 +80,11 @@ rows! { "--seconds 4 --from-ms 2500", longest;
     the_leader_is_slow_and_its_successor_is_mute: 550, |_| "3000,delay,0,0,70 3000,lie,0,1,mute".into();
 }
 
+// Its blocks repeat their parent's time, which passes for 5 s.
+rows! { "--seconds 9 --from-ms 2500", longest;
+    the_leader_has_a_clock_that_is_a_little_behind: 170, |seed| format!("3000,clock,0,leader,{}", one_of([-5_200, -8_000], seed));
+}
+
 // The manual says "about 225".
 rows! { "--seconds 4 --from-ms 3450", longest;
     the_leader_is_paused_just_after_a_slow_sync: 230, |seed| {

@@ -55,21 +55,32 @@ fn a_full_processor_keeps_a_short_queue() {
     assert_sheds(5_000.0, 240.0, &format!("{shard} --rate 12000 --seconds 6 --from-ms 2000"), "");
 }
 
-fn assert_full_links_keep_a_short_queue(seeds: u64, more: &str) {
-    for seed in 1..=seeds {
-        let options = format!("{SHARD} --rate 4200 --patience-ms 5000 --seed {seed}{more}");
-        assert_sheds(2_500.0, 380.0, &options, &format!("1000,throttle,0,{ALL},40"));
-    }
+fn full_links(seed: u64, more: &str) -> (String, String) {
+    (format!("{SHARD} --rate 4200 --patience-ms 5000 --seed {seed}{more}"), format!("1000,throttle,0,{ALL},40"))
 }
 
 #[test]
 fn full_links_keep_a_short_queue() {
-    expected_failure("stops-x50", "with a window of", || assert_full_links_keep_a_short_queue(12, ""));
+    let is_short = |seed: &u64| {
+        let (options, faults) = full_links(*seed, "");
+        let figures = try_to_play(&options, &faults).unwrap();
+        let p99 = figures.served_wait_ms.p99.ms().unwrap();
+        assert!(
+            figures.violations.is_empty() && figures.final_per_s >= 2_500.0 && figures.view_changes <= 8,
+            "{figures}"
+        );
+        p99 <= 380.0 && figures.window_entries["median"] < 512
+    };
+    let short = (1..=12).filter(is_short).count();
+    assert!(short >= 4, "only {short} of 12 seeds keep a short queue");
+    expected_failure("stops-x50", "a long queue", || assert!(short == 12, "some seeds have a long queue"));
 }
 
 #[test]
 fn full_links_keep_a_short_queue_under_one_leader() {
-    assert_full_links_keep_a_short_queue(3, " --set leader_timeout_ms=1000");
+    for (options, faults) in (1..=3).map(|seed| full_links(seed, " --set leader_timeout_ms=1000")) {
+        assert_sheds(2_500.0, 380.0, &options, &faults);
+    }
 }
 
 #[test]
