@@ -302,7 +302,7 @@ fn a_damaged_segment_is_shown_and_holds_up_signing_and_a_new_index_until_it_is_p
     let _archive = Service::start(&rig, &format!("{ARCHIVE} --monitor {}", front.0));
     front.says("/metrics", 200, "ridgeline_archive_damaged_files 1\n");
     assert_nothing_more_is_signed(&rig, &mut payments);
-    rig.shell.says(&format!("lookup {} --timeout 1", "0".repeat(64)), 1, "its index is being made again");
+    rig.shell.says(&format!("lookup {} --timeout 1", "0".repeat(64)), 6, "its index is being made again");
     fs::write(&path, whole).unwrap();
     assert_archived(&rig, DATABASE, &payments);
     front.says("/metrics", 200, "ridgeline_archive_damaged_files 0\n");
