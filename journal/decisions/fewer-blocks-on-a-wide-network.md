@@ -54,3 +54,15 @@ The virtual clock has no such wait unless it is given `--cores`, so it keeps blo
 | A leader sleeps once three fares wait | the run met heavy steal, and showed nothing |
 
 A second series of 13 runs was spoilt by steal of two to seven cores. Blocks were 22 to 52 ms apart in both builds, so the new rule did not act.
+
+## What it costs
+
+On the virtual clock, `32b0f75c` and `77ee07ed`, which has other changes to the leader's queue and to timeouts too. Round trips are 20 ms. Cells give p50 / p99, for two seeds.
+
+| | `32b0f75c` | `77ee07ed` | |
+|---|---|---|---|
+| six shards on four processors | 38 / 42; 37 / 42 | 48 / 60; 45 / 59 | blocks are 20 ms apart for 8. That model has no cold caches, and there closer blocks do shorten the wait |
+| eight clients, and 5 ms of jitter | 69 / 97; 69 / 98 | 77 / 115; 77 / 112 | the budget of ballots takes jitter for a full link, and names nobody |
+| two seats cut off and a third's syncs of 100 ms, at 4,200 a second | none given up in ten seeds | 366 and 300 of 29,000, in two of ten | not traced. It is not the window's further light round |
+
+On separate machines, rush hour took 0.85 of `32b0f75c`'s CPU, with a p99 of 110 to 116 for 137 to 151. That build, `b370c0ca`, also has quicker hedges. **So the aim of 0.8 is missed there.**

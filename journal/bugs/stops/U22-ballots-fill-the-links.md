@@ -6,6 +6,8 @@
 
 **Fix.** [A budget](../../decisions/a-budget-of-ballots.md), which goes to those that wait longest. The manual's advice to set `shortest_block_interval_ms` is gone.
 
+On the same servers, `b370c0ca` settled at a p50 / p99 of 80 / 175 ms with default settings, and sent 870 packets a ms for 1,428. The aim of 150 ms is missed. Fares were still given up as leaders handed back, and beside a starved server.
+
 **Tests.** `sim/timed/packets.rs` counts the packets with 6, 28 and 100 gateways.
 
 **Cost.** Gateways that are left out wait one more trip. Where links have room for all ballots, the p99 through 28 gateways rises from 66 ms to 90, on the virtual clock with 2 ms of jitter.
