@@ -53,8 +53,31 @@ On the virtual clock, once each: one shard, one gateway, round trips of 20 ms, 5
 | `censor` | 312; 10 | 288; 2 | 277; 2 |
 | `limited` | | 2,253; 1 | 292; 1 |
 
+### On full processors
+
+Going after the riders is not enough there, since each of a flood's transfers slows every round. So while a leader's turns wait over 400 µs for a processor, and it has over 100 new payers a second, a payer gets the least rate, 625 a second, for all its connections together.
+
+[The trial](../trials/busy_payer.py) has four shards, 5,000 riders a second, and one merchant who pays 6,000 a second for 14 s, beside two busy loops for each of 32 EPYC cores. The builds ran in turn, three times, with `--profile measure`. No rider went unpaid in any run.
+The two later builds also have that day's changes to the failure detector. The throttle that was timed fell to the least rate over 13 blocks, and slowed declines and payers with few fares too.
+
+| Riders' p99, ms (changes of leader) | `32b0f75c` | The rule | And the throttle |
+|---|---|---|---|
+| no merchant | 130, 136, 220 (0, 0, 3) | 132, 129, 133 (0) | |
+| the merchant | 1,591; 795; 453 (3, 2, 4) | 217, 167, 186 (0) | 137, 135, 132 (0) |
+| and each shard's leader and a follower say `busy` | 3,043; 2,230; 517 (5, 4, 4) | 597, 526, 747 (4) | 568, 524, 537 (4) |
+| the merchant's payments that were made in 5 s, with no liar, of 84,000 | 54,044; 34,875; 84,000 | 49,061; 35,594; 78,736 | 10,139; 10,143; 10,158 |
+
+**The price is the merchant's rate,** on a crowded host with riders. The throttle takes about half a second to begin. On the virtual clock, where the flood itself fills two processors, that start sets the p99: the median fell from 111 to 58, and p99 only from 153 to 149.
+
+| Tried, on the virtual clock | |
+|---|---|
+| Count crowding as congestion, on each connection | no effect: twelve connections each stayed under the least rate |
+| Give the rate back as soon as the queue is short | the load swung, since 2 s of turns were given out already: a median of 85 |
+| Begin at 200 µs | it throttled a machine that had room, and p99 rose from 63 to 183 |
+
 ## What is left
 
 - A liar can hold a busy payer to the least honest rate, and stay. It can also fill its blocks with declines, and then serve fares that cannot be paid only through its followers.
 - Within one token, a rider whom a liar censors shares the budget for hedges with a flood from empty accounts.
+- An operation that is denied, such as the repeat of a key, counts among its token's fares that cannot be paid. So a flood from empty accounts slows those of the same token.
 - Reads are not told apart by caller. They have a connection of their own, and all seven validators.

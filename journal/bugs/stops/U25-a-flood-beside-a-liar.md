@@ -6,8 +6,8 @@
 
 **Cause.** The flood's receipts showed the gateway a leader that serves all it can, and showed the followers one that serves most fares. Its late fares went to the followers after 10 s, and each earned two more copies.
 
-**Fix.** [A flood is no evidence](../../decisions/whose-refusal.md) for a leader, or against it. No rider is given up in that run, and the longest wait is 298 ms.
+**Fix.** [A flood is no evidence](../../decisions/whose-refusal.md) for a leader, or against it. No rider is given up in that run, and the longest wait is 298 ms. On full processors a busy payer also falls to its least rate. On real processes, riders' p99 beside one merchant is 132 to 137 ms, where it was 453 to 1,591. The run at full size was not repeated.
 
-**Test.** Those of `lab/src/sim/timed/limits.rs`.
+**Test.** Those of `lab/src/sim/timed/limits.rs`, and `a_busy_payer_gets_the_least_rate_in_all_while_riders_wait_for_processors`.
 
-**Cost.** For 2 s after a client has come to it, a follower counts the payers of each final block.
+**Cost.** For 2 s after a client has come to it, a follower counts the payers of each final block. A payout gets 625 payments a second while its leader is short of processors and has riders.

@@ -122,6 +122,8 @@ pub(super) struct Shard {
     pub budget_due: Moment,
     pub busy_until: Moment,
     pub has_riders_until: Moment,
+    /// Until then, a receipt that took no hedge shows that the leader does not ignore us.
+    pub serves_us_until: Moment,
     /// What [`Service::judge_busy`] said last.
     pub busy_patience: Option<Duration>,
 
@@ -158,6 +160,7 @@ impl Shard {
             budget_due: Moment::NEVER,
             busy_until: Moment(0),
             has_riders_until: Moment(0),
+            serves_us_until: Moment(0),
             busy_patience: None,
             queries: BTreeSet::new(),
             verified: VecDeque::new(),

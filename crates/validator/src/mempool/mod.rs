@@ -4,6 +4,7 @@
 //! Signatures are checked only when transfers are taken out, a batch at a time. A follower takes few.
 //! An operation is treated as a transfer whose payer is its signer (P8).
 
+mod crowding;
 mod rotation;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ pub use rotation::Source;
 
 use crate::ClientId;
 use crate::io::Origin;
+use crowding::Crowding;
 use flow::{QueueLimit, Saturation};
 use protocol::wire::{Limit, Refusal};
 use protocol::{AccountAction, Address, Moment, PublicKey, SEATS, Seat, Transaction, TransferId, Verifier};
@@ -50,6 +52,8 @@ pub struct Mempool {
     ready: Rotation,
     /// Transfers of busy payers: for each access key that has any, by when their turn comes.
     delayed: BTreeMap<u64, BTreeSet<(Moment, TransferId, Origin)>>,
+    /// Those that have left `delayed` during this `take`.
+    were_delayed: Vec<TransferId>,
     /// When each payer's allowance is used up to. It is kept per connection, as the payer is not verified yet.
     /// That of the payers who cannot pay is kept per caller.
     allowances: HashMap<(Origin, Payer), Moment, foldhash::fast::RandomState>,
@@ -58,6 +62,7 @@ pub struct Mempool {
     is_leading: bool,
     /// Q9: until then, a new leader may hold even a forwarded fare. Its credit may have been dropped with the last leader's block.
     grace_until: Moment,
+    pub crowding: Crowding,
     pub limit: QueueLimit,
     pub saturation: Saturation,
     spare: Spare,
@@ -152,11 +157,13 @@ impl Mempool {
             forwarded: Rotation::default(),
             ready: Rotation::default(),
             delayed: BTreeMap::new(),
+            were_delayed: Vec::new(),
             allowances: HashMap::default(),
             payer_spacing,
             least_payer_spacing: payer_spacing,
             is_leading: false,
             grace_until: Moment(0),
+            crowding: Crowding::default(),
             limit: QueueLimit::new(shard_rate),
             saturation: Saturation::default(),
             spare: Spare::ALL,
@@ -221,9 +228,13 @@ impl Mempool {
     }
 
     fn next_turn(&mut self, from: Origin, payer: Payer, weight: usize, now: Moment) -> Turn {
-        let (client, spacing) = (from.client, self.payer_spacing * payer.slowness());
+        let crowded = self.crowding.shares(payer, now).map(|shares| self.least_payer_spacing * MAX_THROTTLED * shares);
+        let (client, spacing) = (from.client, crowded.unwrap_or(self.payer_spacing * payer.slowness()));
         let holder = if payer == Payer::Unfunded { from } else { Origin { client, caller: Default::default() } };
-        let used_until = self.allowances.entry((holder, payer)).or_default();
+        let used_until = self.allowances.entry((holder, payer)).or_insert_with(|| {
+            self.crowding.count_rider(now);
+            Moment(0)
+        });
         let (is_rider, turn) = (*used_until + RIDERS_GAP <= now, now.max(*used_until - PAYER_BURST));
         let has_few = self.delayed.get(&client.key()).is_none_or(|own| own.len() < FEW_DELAYED);
         let crowd = self.delayed.values().map(BTreeSet::len).sum::<usize>() / if has_few { 2 } else { 1 };
@@ -379,6 +390,12 @@ impl Mempool {
         for forger in forged.iter().filter_map(|(_, pending)| pending.vouched_by) {
             self.shunned_until[forger.index()] = now + FORGER_SHUNNED_FOR;
         }
+        for pending in self.were_delayed.drain(..).filter_map(|id| self.pending.get(&id)).filter(|it| it.verified) {
+            if let Some((from, true)) = pending.sent {
+                let span = self.least_payer_spacing * MAX_THROTTLED * pending.transfer.weight() as u32;
+                self.crowding.count_delayed(Payer::of(&pending.transfer, true), from.client, span, now);
+            }
+        }
         let good = ids.into_iter().filter_map(|id| Some((id, self.pending.get(&id)?.transfer.clone()))).collect();
         Taken { good, forged }
     }
@@ -395,6 +412,7 @@ impl Mempool {
                 let weight = self.pending.get(&id).map_or(1, |pending| pending.transfer.weight());
                 self.spare.transfers = self.spare.transfers.saturating_sub(weight);
                 self.ready.push(Source::Client(from), id);
+                self.were_delayed.push(id);
             }
             !delayed.is_empty()
         });
@@ -425,6 +443,7 @@ impl Mempool {
 
     /// Clears away what is no longer needed, and gives up on transfers that have stayed too long. Clients resend.
     pub fn sweep(&mut self, now: Moment) -> Vec<(TransferId, Pending)> {
+        self.crowding.sweep(now);
         self.allowances.retain(|_, used_until| *used_until + RIDERS_GAP > now);
         let dropped = self.drop_if(|pending| now.since(pending.came_at) > MAX_STAY);
         self.pending.shrink_to(1024.max(2 * self.pending.len()));

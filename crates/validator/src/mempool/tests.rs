@@ -96,3 +96,33 @@ fn one_caller_of_a_connection_takes_neither_all_places_nor_all_turns() {
     let ordinary: Ids = (12_000..12_100).filter_map(|payer| offer(2, payer)).collect();
     assert_eq!(taken_of(&ordinary, &mut pool, 200), 100);
 }
+
+/// For 5 s, one payer offers 6,000 a second over twelve connections. Returns how many of them the last second serves.
+fn served_of_a_busy_payer(riders_per_s: u64, wait_for_a_processor: Duration) -> usize {
+    let (mut pool, mut fare, mut served) = (Mempool::new(10_000, 30_000), fixtures::transfer(0, 0, 1, 0), 0);
+    for millisecond in 0..5_000 {
+        let now = Moment(1_000_000 + 1_000 * millisecond);
+        let rider = (millisecond % (1_000 / riders_per_s) == 0).then_some(1 + millisecond);
+        for (nth, payer) in (6 * millisecond..).zip([0; 6].into_iter().chain(rider)) {
+            fare.transfer.payer.0.0[..8].copy_from_slice(&payer.to_le_bytes());
+            fare.transfer.amount = protocol::Amount(1 + nth);
+            let taken = pool.submit(sole(ClientId(nth % 12)), fare.transfer.id(), fare.clone().into(), true, now);
+            assert!(taken.is_ok() || payer == 0);
+        }
+        if millisecond % 25 == 0 {
+            pool.crowding.queued(wait_for_a_processor, now);
+            for (id, signed) in pool.take(10_000, &AlreadyChecked, now).good {
+                served += usize::from(millisecond >= 4_000 && signed.account().0.0[..8] == [0; 8]);
+                pool.remove(&id);
+            }
+        }
+    }
+    served
+}
+
+#[test]
+fn a_busy_payer_gets_the_least_rate_in_all_while_riders_wait_for_processors() {
+    let (idle, full) = (Duration::from_micros(100), Duration::from_millis(1));
+    assert!((600..=650).contains(&served_of_a_busy_payer(500, full)));
+    assert_eq!([served_of_a_busy_payer(500, idle), served_of_a_busy_payer(20, full)], [6_000; 2]);
+}

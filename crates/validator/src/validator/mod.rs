@@ -153,7 +153,10 @@ impl Core for Validator {
                 }
             }
             Input::DiskRoom(bytes) => self.budget.room = bytes,
-            Input::Queued(each_turn) => self.replica.pacer_mut().queued(each_turn),
+            Input::Queued(each_turn) => {
+                self.clients.pool.crowding.queued(each_turn, now.moment);
+                self.replica.pacer_mut().queued(each_turn);
+            }
         }
     }
 

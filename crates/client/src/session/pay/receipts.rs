@@ -79,7 +79,7 @@ impl Session {
         let state = &mut self.shards[fare.shard.slot()];
         let is_riders = is_success && fare.rank != Rank::Last;
         // M7: one that waits for its payer's rate gets in through a follower at once too, by jumping its queue.
-        let had_turn = || is_success && !state.service.is_busy_payer(&fare.signed.signer(), now);
+        let had_turn = || is_riders || is_success && now >= state.serves_us_until;
         let was_ignored =
             |hedged: Moment| hedged.since(fare.started) >= IGNORED_AFTER && fare.why.is_none() && had_turn();
         let rescued = fare.hedged_at.is_some_and(|at| was_ignored(at) && now.since(at) < self.options.hedge_after);
@@ -95,6 +95,9 @@ impl Session {
                 if fare.resends > 0 { RESEND_EARNED_BY_RESEND } else { RESEND_EARNED },
             )
         };
+        if fare.hedged_at.is_none() {
+            state.serves_us_until = now + IGNORED_AFTER;
+        }
         state.hedge_budget.earn(for_hedges);
         state.resend_budget.earn(for_resends);
         if !is_riders && now < state.has_riders_until {
