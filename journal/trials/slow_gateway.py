@@ -23,6 +23,7 @@ OPTIONS: dict[str, dict[str, int]] = {
     "sparse": {"rate": 1000},
     "noise": {"noise": 2, "patience-ms": 8000},
     "unhedged": {"spare-after-ms": 60_000},
+    "late": {"spare-after-ms": 150},
     "short": {"seconds": 15},
     "small": {"shards": 2, "wallets": 40_000, "rate": 500, "gates": 50},
 }
