@@ -30,7 +30,7 @@ PARTS: dict[str, dict[str, Any]] = {
     "packed": {"shards": 48, "wallets": 4_800_000, "rate": 60_000, "seconds": 20, "rtt-ms": 20}
     | {"gateways": 12, "gates": 1000},
     "deployed": {"shards": 16, "wallets": 1_600_000, "rate": 20_000, "seconds": 30, "sites": SITES}
-    | {"gateways": 4, "gates": 2000, "https": True, "spare-after-ms": 150, "archives": 2},
+    | {"gateways": 4, "gates": 2000, "https": True, "spare-after-ms": 50, "archives": 2},
     "quarter": {"shards": 4, "wallets": 400_000, "rate": 5000, "gates": 500},
     "lost": {"FAULTS": FAULTS},
     "cut": {"FAULTS": "".join(row for row in FAULTS.splitlines(keepends=True) if "gateways" not in row)},

@@ -20,7 +20,7 @@ import whole_path
 from . import least, marks, table, views
 
 SITE_LOST = whole_path.FAULTS.replace("15200", "25000").replace("5200", "15000")
-FOUR_SITES = f"--sites {whole_path.SITES} --gateways 4 --spare-after-ms 150 --archives 2 --faults faults"
+FOUR_SITES = f"--sites {whole_path.SITES} --gateways 4 --spare-after-ms 50 --archives 2 --faults faults"
 # The lab's options, each gateway's cores, and the stretches.
 SETUPS = {
     "packed": ("--shards 48 --wallets 30000000 --rate 60000 --rtt-ms 20 --gateways 12 --gates 1000", 1, "5:20"),
