@@ -162,6 +162,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [checking-cards.md](checking-cards.md) | operations in the lab, the checker and the simulator; their independent review; their cost under load |
 | [format-5.md](format-5.md) | changing the rules of a network that holds money; sealed balances and marks |
 | [hedges-at-the-gate.md](hedges-at-the-gate.md) | why a gate's hedges back off |
+| [leaving-a-slow-gateway.md](leaving-a-slow-gateway.md) | how a gate leaves a gateway that stalls, and why pulses lost |
 | [cheap-fares-at-the-gateway.md](cheap-fares-at-the-gateway.md) | what a fare costs a gateway, its own HTTP server, and the floor of a storm |
 | [pacing-by-the-run-queue.md](pacing-by-the-run-queue.md) | the floor in four sites, the pacer's signal, starved leaders, and floods |
 | [deleting-history.md](deleting-history.md) | how long history is kept, and rebuilding without the genesis |

@@ -1,5 +1,7 @@
 # A gate's hedges back off
 
+This rule has been [replaced](leaving-a-slow-gateway.md).
+
 **The problem.** On a crowded host, [half of all fares were given up](../measurements/the-whole-path-together.md#deployed-under-noise) with hedges, and none without. Once waits passed 150 ms, every fare was sent twice.
 A gate whose last loser was still under way opened a new connection for that, and a handshake costs a gateway as much as four fares.
 
