@@ -25,7 +25,7 @@ The gateway sends `102 Processing` at once, and again after 60, 180 and 420 ms. 
 | Part | Rule |
 |---|---|
 | `Stalled` | Each thread sleeps for 20 ms at a time. If it wakes 20 ms late, not counting its own work, that is a stall. Answers give the share of the last 4 s, unless it is 0. A gate prefers another gateway from 5%, if that one has less than half as much |
-| The delay | Twice the second longest of that gateway's last eight waits, and at least 50 ms. It is at most four times the longer of the last two, and at most 300 ms after 15 s without a fare |
+| The delay | Three times the second longest of that gateway's last eight waits up to 150 ms, twice that wait beyond, and at least 50 ms. It is at most four times the longer of the last two, and at most 300 ms after 15 s without a fare |
 | `Hedged-After`, `Hedge-After` | A spare declines a hedge that has waited less than twice its own median wait and lag. The gate asks again at that time, and takes it for its delay |
 | A tie | A gateway that answers within 30 ms of the spare has lost by chance, and keeps its gate |
 | One address | It gets the hedge itself, after 250 ms or more, since it may be a proxy's |
@@ -34,7 +34,7 @@ With nothing wrong it adds no packet and no byte, and 50 wake-ups a second for e
 
 ## Wrong guesses
 
-- **That hedging sooner is the gain.** We began with 1.25 times the usual wait. Without `Stalled` that gave a p99 of 211, with it 111. It hedged 2.4% of fares with nothing wrong, and with a site lost the p99 was 394, where `32b0f75c` has 140. With 1.5 it was 223.
+- **That hedging sooner is the gain.** We began with 1.25 times the usual wait. Without `Stalled` that gave a p99 of 211, with it 111. It hedged 2.4% of fares with nothing wrong, and with a site lost the p99 was 394, where `32b0f75c` has 140. With 1.5 it was 223. With 2 it was 371 under steal, and 159 with a least delay of 150 ms. The fares that wait for a new leader are all hedged, just when three gateways do the work of four.
 - **That a declined hedge is nearly free.** It is a whole HTTPS exchange. So a gate must remember it.
 - **That a spare should take what is above its own 94th percentile.** That admits 6% of all fares by construction, and under noise it was worse than `32b0f75c`. A new leader's burst of late receipts also raised it just when a dead site's gates needed their spares: the longest wait was 590.
   The median of a sample every 10 ms has neither fault.
@@ -64,11 +64,27 @@ Release builds in turn, with the second delay of 1.5 and the 94th percentile:
 | a site is lost, and returns | 57 / 140 / 321; 2,926 | 61 / 223 / 590; 13,043 |
 | its validators are cut off, in noise | 34,399 given up; 25,542 | 94,739 given up; 53,067. With no hedges, 11,457 |
 
-@@FINAL@@
+Release builds in turn, with a delay of twice the wait and the median. That build also has the round's other changes. **Except in noise, this machine lost 2.5 to 5 cores to steal,** so the rows differ by chance too.
+
+| | `32b0f75c` | That build | With a least delay of 150 ms |
+|---|---|---|---|
+| nothing | 78 / 124 / 190; 15,348 | 82 / 138 / 218; 129 | |
+| a gateway stutters | | 81 / 220 / 677; 18,313 | |
+| a site stutters | | 73 / 155 / 280; 5,582 | |
+| a site is lost, and returns | 68 / 190 / 419; 4,176 | 99 / 371 / 988; 12,226 | 69 / 159 / 402; 3,190 |
+| its validators are cut off, in noise | 81,193 given up; 29,914 | 38,686 given up; 25,322, of which 12,159 were declined. With no hedges, 28,282 | |
+
+**The final delay was chosen from that last column, and has not run in this set-up itself.** For its waits it is the same 150 ms.
+
+## What stands in the way
+
+- **The first rider to meet a stall still waits for 150 ms** where fares take 50 to 75. So does every rider of a gate that has had no answer since the stalls began. Hedging sooner cost more than it gained in each of three runs with a site lost.
+- **A p99 of 110 with a gateway stuttering** was nearly met on a quiet machine, at 111, by an earlier delay, and missed under steal. With a site stuttering it was 155 to 171, for a target of 120. The three gateways that are left have no processor time to spare.
+- **In noise, fares are given up with no hedges at all,** so U23 is open. The median is 4 to 6 s with hedges or without: that machine is beyond its capacity. Hedges no longer double the median, but they are not free.
 
 ### Real gates
 
-Forty Rust example gates tapped twice a second each, on one shard of `32b0f75c` with no distance. Their first gateways stuttered together for a minute. These are three runs of 1,200 taps a row, on a shared machine.
+Forty Rust example gates tapped twice a second each, on one shard of `32b0f75c` with no distance. Their first gateways stuttered together for a minute. These are three runs of 1,200 taps a row, on a shared machine, with a delay of twice the wait. For such quick fares it is 50 ms or little more by either rule.
 
 | Gate | Gateways | p50 | p99 | Longest |
 |---|---|---|---|---|

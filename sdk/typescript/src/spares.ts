@@ -5,6 +5,8 @@ import { Unknown } from "./errors.js";
 
 /** No rider notices a shorter wait. */
 const LEAST_DELAY_MS = 50;
+/** Most fares that wait for a new leader are through by then. Their hedges would swamp the gateways that a lost site leaves. */
+const CHANGE_OF_LEADER_MS = 150;
 const WAITS_KEPT = 8;
 /** It counts as a gateway's first two waits. */
 const GUESSED_WAIT_MS = 75;
@@ -57,12 +59,13 @@ class Standing {
   }
 
   /**
-   * Twice the second longest of its latest waits. So one slow fare leaves it as it is, and two raise it. Two quick fares
-   * bring it down to four times theirs.
+   * Two or three times the second longest of its latest waits. So one slow fare leaves it as it is, and two raise it. Two
+   * quick fares bring it down to four times theirs.
    */
   delayMs(now: number): number {
     const [, second = 0] = [...this.waitsMs].sort((a, b) => b - a);
-    const delay = Math.min(2 * second, 4 * Math.max(...this.waitsMs.slice(0, 2)));
+    const usual = Math.max(2 * second, Math.min(CHANGE_OF_LEADER_MS, 3 * second));
+    const delay = Math.min(usual, 4 * Math.max(...this.waitsMs.slice(0, 2)));
     return Math.max(LEAST_DELAY_MS, now > this.lastAnswered + STALE_AFTER_MS ? Math.min(delay, STALE_DELAY_MS) : delay);
   }
 }

@@ -13,6 +13,8 @@ pub const HEDGE_AFTER: &str = "hedge-after";
 /// On any answer: the percentage of the last seconds in which the gateway did not run. It is left out if that is 0.
 pub const STALLED: &str = "stalled";
 
+/// Most fares that wait for a new leader are through by then. Their hedges would swamp the gateways that a lost site leaves.
+const CHANGE_OF_LEADER: Duration = Duration::from_millis(150);
 const WAITS_KEPT: usize = 8;
 /// It counts as a gateway's first two waits.
 const GUESSED_WAIT: Duration = Duration::from_millis(75);
@@ -93,12 +95,13 @@ impl Standing {
         self.last_answered = Some(now);
     }
 
-    /// Twice the second longest of its latest waits. So one slow fare leaves it as it is, and two raise it. Two quick fares
-    /// bring it down to four times theirs.
+    /// Two or three times the second longest of its latest waits. So one slow fare leaves it as it is, and two raise it. Two
+    /// quick fares bring it down to four times theirs.
     fn delay(&self, now: Instant) -> Duration {
         let mut sorted = Vec::from_iter(self.waits.iter().copied());
         sorted.sort_unstable_by(|a, b| b.cmp(a));
-        let delay = (2 * sorted[1]).min(4 * self.waits[0].max(self.waits[1]));
+        let delay = (2 * sorted[1]).max(CHANGE_OF_LEADER.min(3 * sorted[1]));
+        let delay = delay.min(4 * self.waits[0].max(self.waits[1]));
         if self.last_answered.is_some_and(|it| now > it + STALE.0) { delay.min(STALE.1) } else { delay }
     }
 }
