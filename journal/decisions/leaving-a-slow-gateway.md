@@ -38,7 +38,7 @@ With nothing wrong it adds no packet and no byte, and 50 wake-ups a second for e
 - **That a declined hedge is nearly free.** It is a whole HTTPS exchange. So a gate must remember it.
 - **That a spare should take what is above its own 94th percentile.** That admits 6% of all fares by construction, and under noise it was worse than `32b0f75c`. A new leader's burst of late receipts also raised it just when a dead site's gates needed their spares: the longest wait was 590.
   The median of a sample every 10 ms has neither fault.
-- **That a late timer is a stall.** A gateway that was only busy then sent all of its gates away at once, and they swamped the next.
+- **That a late timer is a stall.** Gates left 8,173 times where 2,000 had cause to, probably because gateways that were only busy sent theirs away. It was 2,206 once a thread's own work was left out, though the delay changed too.
 - A gate whose first choice still owed an answer dialled it again, and under noise the lab ran out of files. It now begins with one that owes none.
 
 ## Figures
