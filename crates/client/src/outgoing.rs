@@ -30,7 +30,9 @@ pub fn outgoing_proxy(url: &str) -> Option<Proxy> {
     let proxy = [url.scheme_str()?, "all"].into_iter().find_map(|scheme| variable(format!("{scheme}_proxy")))?;
     let exempt = variable("no_proxy".into()).unwrap_or_default();
     Matcher::builder().all(&proxy).no(exempt).build_lossy().intercept(&url)?;
-    Proxy::new(&proxy).ok()
+    // Only ureq knows the wildcards, as in `*.example.com`.
+    let is_exempt = Proxy::try_from_env().is_some_and(|it| it.is_no_proxy(&url));
+    Proxy::new(&proxy).ok().filter(|_| !is_exempt)
 }
 
 /// For requests to `url`. An answer of any status is a success.

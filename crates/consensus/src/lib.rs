@@ -50,6 +50,8 @@ pub trait Blocks {
 
     fn tip_time(&self) -> Time;
 
+    fn tip_rules(&self) -> protocol::Rules;
+
     /// The time of a held block that may have children in this epoch.
     fn parent_time(&self, block: BlockId) -> Option<Time>;
 

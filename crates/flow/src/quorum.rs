@@ -6,7 +6,7 @@
 //! had their turn or an honest leader was given too little. So the next gets the time of the slowest, until a quorum has been quicker.
 
 use crate::tuning::{MAX_DELAY, SYNCS_PER_ROUND};
-use protocol::{FAULTS, WINDOW};
+use protocol::{FAULTS, Rules, WINDOW};
 use std::time::Duration;
 
 /// A heartbeat has one byte for it. That counts ms up to [`MAX_DELAY`], and then steps that double from this one.
@@ -17,7 +17,11 @@ const LAST_EXACT: u8 = MAX_DELAY.as_millis() as u8;
 const TRIAL: Duration = Duration::from_secs(60);
 
 /// Rounds up, as far as 6.4 s. With slower syncs, proposals are too old for a vote (L6).
-pub fn lateness_to_byte(lateness: Duration) -> u8 {
+pub fn lateness_to_byte(lateness: Duration, rules: Rules) -> u8 {
+    // Until rules 9 a peer may be of the last release, which is patient only with a disk that says this.
+    if rules < Rules::V9 && lateness >= Duration::from_millis(750) {
+        return u8::MAX;
+    }
     if lateness <= MAX_DELAY {
         return lateness.as_millis() as u8;
     }
@@ -115,7 +119,11 @@ impl Quorum {
 #[test]
 fn a_byte_says_no_less_than_a_disk_takes_and_no_more_than_twice_that() {
     for lateness in (0..=6_400).map(Duration::from_millis) {
-        assert!((lateness..=lateness * 2).contains(&lateness_of_byte(lateness_to_byte(lateness))), "{lateness:?}");
+        assert!(
+            (lateness..=lateness * 2).contains(&lateness_of_byte(lateness_to_byte(lateness, Rules::V9))),
+            "{lateness:?}"
+        );
     }
-    assert_eq!(lateness_to_byte(Duration::MAX), u8::MAX);
+    assert_eq!(lateness_to_byte(Duration::MAX, Rules::V9), u8::MAX);
+    assert_eq!([700, 750].map(|ms| lateness_to_byte(Duration::from_millis(ms), Rules::V8)), [252, u8::MAX]);
 }

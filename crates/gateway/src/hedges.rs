@@ -2,8 +2,9 @@
 //! fares. `journal/decisions/leaving-a-slow-gateway.md` has the reasons.
 
 use crate::Gateway;
-use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard};
+use protocol::ShardId;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 const KEPT_FOR: Duration = Duration::from_secs(2);
@@ -14,35 +15,40 @@ const FEW: usize = 16;
 
 impl Gateway {
     /// A fare that has waited less at another gateway would most likely wait as long here, so its hedge would only add load.
-    pub(crate) fn takes_hedges_after(&self) -> Duration {
-        self.waits.median(Instant::now()).map_or(Duration::ZERO, |it| 2 * (it + self.stalls.lag()))
+    pub(crate) fn takes_hedges_after(&self, shard: ShardId) -> Duration {
+        self.waits.median(shard, Instant::now()).map_or(Duration::ZERO, |it| 2 * (it + self.stalls.lag()))
     }
 }
 
 /// Samples of the latest receipts, the oldest first: when each came, and how long it took.
+type Samples = VecDeque<(Instant, Duration)>;
+
+/// By shard, since a slow one says nothing of a fare for another.
 #[derive(Default)]
-pub(crate) struct Waits(Mutex<VecDeque<(Instant, Duration)>>);
+pub(crate) struct Waits(Mutex<BTreeMap<ShardId, Samples>>);
 
 impl Waits {
-    pub fn record(&self, began: Instant, ended: Instant) {
-        let mut samples = self.recent(ended);
-        if samples.back().is_none_or(|&(last, _)| ended >= last + SAMPLE_EVERY) {
-            samples.push_back((ended, ended - began));
-        }
+    pub fn record(&self, shard: ShardId, began: Instant, ended: Instant) {
+        self.with_recent(shard, ended, |samples| {
+            if samples.back().is_none_or(|&(last, _)| ended >= last + SAMPLE_EVERY) {
+                samples.push_back((ended, ended - began));
+            }
+        });
     }
 
-    fn median(&self, now: Instant) -> Option<Duration> {
-        let mut waits = Vec::from_iter(self.recent(now).iter().map(|&(_, wait)| wait));
+    fn median(&self, shard: ShardId, now: Instant) -> Option<Duration> {
+        let mut waits = self.with_recent(shard, now, |samples| Vec::from_iter(samples.iter().map(|&(_, wait)| wait)));
         let middle = waits.len() / 2;
         (waits.len() > FEW).then(|| *waits.select_nth_unstable(middle).1)
     }
 
-    fn recent(&self, now: Instant) -> MutexGuard<'_, VecDeque<(Instant, Duration)>> {
-        let mut samples = self.0.lock().expect("nothing panics under this lock");
+    fn with_recent<T>(&self, shard: ShardId, now: Instant, work: impl FnOnce(&mut Samples) -> T) -> T {
+        let mut all = self.0.lock().expect("nothing panics under this lock");
+        let samples = all.entry(shard).or_default();
         while samples.front().is_some_and(|&(ended, _)| now >= ended + KEPT_FOR) {
             samples.pop_front();
         }
-        samples
+        work(samples)
     }
 }
 
@@ -56,10 +62,11 @@ mod tests {
         for &(count, apart_ms, wait_ms) in rows {
             for _ in 0..count {
                 now += Duration::from_millis(apart_ms);
-                waits.record(now - Duration::from_millis(wait_ms), now);
+                waits.record(ShardId(0), now - Duration::from_millis(wait_ms), now);
             }
         }
-        waits.median(now + later).map(|it| it.as_millis())
+        assert_eq!(waits.median(ShardId(1), now), None);
+        waits.median(ShardId(0), now + later).map(|it| it.as_millis())
     }
 
     #[test]

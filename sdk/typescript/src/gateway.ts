@@ -151,7 +151,15 @@ export class Gateways {
     { patienceMs = 10_000, signal, isBatch, needsTrust, topic }: Errand,
     attempt: (gateway: Gateway) => Promise<T>,
   ): Promise<T> {
-    if (needsTrust && this.#trusted) return this.#trusted.persist({ patienceMs, ...(signal && { signal }) }, attempt);
+    if (needsTrust && this.#trusted) {
+      const errand = { patienceMs, ...(signal && { signal }) };
+      return this.#trusted.persist(errand, attempt).catch(async (error) => {
+        if (!(error instanceof RefusedByAll && ["no-archive", "unauthorized"].includes(error.reason))) throw error;
+        // The others' answer would not be believed, but it shows that there is one to be had.
+        const ofAll = await this.persist(errand, attempt).catch((it: unknown) => it);
+        throw ofAll instanceof RefusedByAll ? ofAll : new Unknown(error.reason, error.message, error.code);
+      });
+    }
     const deadline = performance.now() + patienceMs;
     if (this.#spares && typeof topic === "number" && !isBatch)
       return this.#race(this.#spares, deadline, signal, attempt);

@@ -1,6 +1,7 @@
 // Q2 to Q5 against a gateway whose proofs are all true, and chosen to mislead.
 
 import assert from "node:assert/strict";
+import crypto from "node:crypto";
 import { test } from "node:test";
 import { bucketOf } from "../src/account.js";
 import { routeOf } from "../src/directory.js";
@@ -297,6 +298,14 @@ test("a false read token is taken back 15 s after a read has first failed, howev
   const stored = await afterHearing(`${boast}`, new ReadToken());
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: NOW });
   t.mock.method(performance, "now", () => Date.now() - NOW);
+  // On another thread, a signature would take real time, which this clock does not wait for.
+  const { verify } = crypto;
+  type Checked = [null, Buffer, crypto.KeyObject, Buffer, ((error: null, isGood: boolean) => void)?];
+  t.mock.method(crypto, "verify", (...[none, digest, key, signature, done]: Checked) => {
+    const isGood = verify(none, digest, key, signature);
+    done?.(null, isGood);
+    return isGood;
+  });
   const answer = () => shown({ shard, ageMs: NOW - Date.now(), account: { address, balance: 7n, owners: [shard] } });
   const { client } = stage(answer, { now: () => Date.now() });
   client.readToken.merge(ReadToken.parse(`${stored}`));

@@ -127,6 +127,7 @@ test("f8-turnkeys-1 and 2: a refund goes without the archive only if its client 
     { ...access, gateways: [away, spare.url] },
     { ...access, gateways: [spare.url, away] },
     { bearer, gateways: own.url },
+    { ...access, gateways: own.url, trustedGateway: spare.url },
     {
       bearer: await network.token("deaf", "pay,balance:all"),
       gateways: [away, (await network.gateway("--archive network/archive.sqlite")).url],

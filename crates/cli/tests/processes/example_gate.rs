@@ -71,7 +71,9 @@ fn a_gate_takes_only_a_proxy_that_is_meant_for_its_gateway() {
     let start = |variable, exempt| {
         Gate(Service::spawn(Gate::command(&rig, &api.url, &token).env(variable, &at).env("NO_PROXY", exempt)))
     };
-    for (wallet, (variable, exempt)) in (0..).zip([("HTTPS_PROXY", ""), ("ALL_PROXY", "example.org, 127.0.0.0/8")]) {
+    for (wallet, (variable, exempt)) in
+        (0..).zip([("HTTPS_PROXY", ""), ("ALL_PROXY", "example.org, 127.0.0.0/8"), ("HTTP_PROXY", "127.*")])
+    {
         let mut gate = start(variable, exempt);
         eventually("it opens", || {
             let said = gate.tap(wallet, 250);

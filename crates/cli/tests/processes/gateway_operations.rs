@@ -67,7 +67,8 @@ fn a_bound_credential_submits_only_debits_and_holds_to_its_payees_up_to_its_limi
         (hold(&[own, other], 1), 403),
         (hold(&[], 1), 403),
         (mandate(&[own], 1).into(), 403),
-        (AccountAction::Close(protocol::TransferId([0; 32])), 403),
+        (AccountAction::Close(protocol::TransferId([1; 32])), 403),
+        (AccountAction::Close(protocol::NO_AUTHORIZATION), 402),
     ] {
         let signed = rig.operation(rider, &rider.key(), action);
         let statuses = both_paths(&api, &issued["gate-17"].1).map(|gate| gate.operate(&signed).status);

@@ -23,13 +23,13 @@ pub fn deadlines() -> Vec<Value> {
         })
     };
     let times = [
-        ("signed an hour ahead", -3_600_000, "early", 125_000),
-        ("just too far ahead", -120_001, "early", 125_000),
-        ("as far ahead as may be", -120_000, "live", 125_000),
-        ("new", -30_000, "live", 35_000),
-        ("at its expiry", 0, "live", 5_000),
-        ("just expired", 1, "in grace", 4_999),
-        ("as its rider leaves", 5_000, "in grace", 0),
+        ("signed an hour ahead", -3_600_000, "early", 135_000),
+        ("just too far ahead", -120_001, "early", 135_000),
+        ("as far ahead as may be", -120_000, "live", 135_000),
+        ("new", -30_000, "live", 45_000),
+        ("at its expiry", 0, "live", 15_000),
+        ("just expired", 1, "in grace", 14_999),
+        ("as its rider leaves a gate whose clock is behind", 15_000, "in grace", 0),
         ("at the end of its grace", 60_000, "in grace", 0),
         ("just past its grace", 60_001, "past grace", 0),
     ];

@@ -281,7 +281,7 @@ impl Replica {
             proposal: self.follow.shown,
             sent_at: now,
             echo: self.peers.echo(seat, self.is_leader(), now),
-            ballot_ms: flow::lateness_to_byte(self.detector.own_lateness()),
+            ballot_ms: flow::lateness_to_byte(self.detector.own_lateness(), blocks.tip_rules()),
         };
         self.send([seat], ConsensusMessage::Heartbeat(heartbeat));
     }

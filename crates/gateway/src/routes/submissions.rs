@@ -120,7 +120,7 @@ impl Sent {
 
     pub async fn settle(&mut self, gateway: &Gateway) -> Result<Response, Problem> {
         if let Some(waited) = self.hedged_after
-            && let usual = gateway.takes_hedges_after()
+            && let usual = gateway.takes_hedges_after(gateway.payers.shard_of(&self.signed))
             && waited.as_millis() < usual.as_millis()
         {
             let after = [(HEDGE_AFTER, usual.as_millis().to_string())];
@@ -175,14 +175,15 @@ impl Sent {
             Err(Invalid::WrongNetwork) => return Ending::Unknown(Unknown::OtherNetwork),
             Err(invalid) => return Ending::Invalid(invalid),
         }
-        let Some(turn) = gateway.fares.admit(&caller.holder, gateway.payers.shard_of(signed), signed.id()) else {
+        let shard = gateway.payers.shard_of(signed);
+        let Some(turn) = gateway.fares.admit(&caller.holder, shard, signed.id()) else {
             return Ending::Unknown(Unknown::Overloaded);
         };
         if token.awaited_by(signed.account()).is_none() && !token.has_unnamed_credits(SystemTime::now().into()) {
             let began = Instant::now();
             let ending = gateway.payers.pay(signed, turn, *patience).await;
             if ending.settlement().is_some() {
-                gateway.waits.record(began, Instant::now());
+                gateway.waits.record(shard, began, Instant::now());
             }
             return ending;
         }

@@ -320,6 +320,10 @@ impl Blocks for BlockTree {
         (held.id().height, held.all_counts())
     }
 
+    fn tip_rules(&self) -> Rules {
+        self.chain.tip().rules()
+    }
+
     fn tip_time(&self) -> Time {
         self.chain.tip().time()
     }
