@@ -158,6 +158,17 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A hole in which a shard had retired could not be filled (f8-cellarers-5)](archive/f8-cellarers-5-a-hole-at-a-retirement.md)
 - [A backup that was put back over a filled hole lost blocks unseen (f8-cellarers-6)](archive/f8-cellarers-6-a-backup-over-a-filled-hole.md)
 - [One lost segment made `--delete-after` delete history within the limit (f8-stokers-1)](archive/f8-stokers-1-a-lost-segment-brought-deletion-nearer.md)
+- [An archive that answers nothing (U33), a frozen one (archive-5), and a deletion that waits (U47)](archive/U33-an-archive-that-answers-nothing.md)
+- [A gateway never turned from a hung archive to the second (f8-history-3)](archive/f8-history-3-no-turn-from-a-hung-archive.md)
+- [A third archive that was down for a retirement never caught up (f8-history-7)](archive/f8-history-7-a-third-archive-misses-a-retirement.md)
+- [A new index dropped the whole history before an accepted hole (f8-stokers-2)](archive/f8-stokers-2-whole-history-before-a-hole.md)
+- [A hole before a retirement left a record that made no export (f8-stokers-3)](archive/f8-stokers-3-no-export-after-a-hole-and-a-retirement.md)
+- [A shard that was down when a hole was accepted was never indexed again, but was signed for (f8-stokers-4)](archive/f8-stokers-4-a-shard-that-was-down-at-a-hole.md)
+- [An export stopped at an old folder's open segment, and ignored the rest of its store (f8-vaulters-1)](archive/f8-vaulters-1-an-old-folder-hid-its-store.md)
+- [One flipped bit in the open segment ended an export in silence (f8-vaulters-2)](archive/f8-vaulters-2-damage-in-the-open-segment.md)
+- [The loss of the oldest kept segments led into deleted ones (f8-vaulters-3, f8-vaulters-4)](archive/f8-vaulters-3-the-oldest-kept-segment.md)
+- [A copy that was made during a deletion made no export (f8-vaulters-6)](archive/f8-vaulters-6-a-copy-during-a-deletion.md)
+- [A store that was not mounted was taken for a lost one (f8-archive-x2)](archive/f8-x2-an-unmounted-store.md)
 
 ## Clients
 
@@ -240,6 +251,13 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A ride that `32b0f75c` captured is paid again (f8-porters-3, open where there is no archive)](clients/f8-porters-3-an-older-ride-is-paid-again.md)
 - [A second ride with the same note is not captured (f8-porters-7, not a bug)](clients/f8-porters-7-two-rides-with-one-note.md)
 - [After `exceeds-fare`, a read lacked the refund that it showed (f8-ushers-7)](clients/f8-ushers-7-a-read-after-exceeds-fare-lacked-the-refund.md)
+- [One answer with status 101 hung a TypeScript gate for good (f8-clients-1)](clients/f8-clients-1-one-answer-hung-a-gate.md)
+- [A page that took over 3 s never arrived (f8-clients-12)](clients/f8-clients-12-a-slow-page-never-arrived.md)
+- [A false list held reads up for two or three patiences (f8-clients-13)](clients/f8-clients-13-a-false-list-held-reads-up.md)
+- [A client that had never been used lost the network (f8-clients-14)](clients/f8-clients-14-an-idle-client-lost-the-network.md)
+- [TypeScript's events stopped for good at a payout (f8-clients-4)](clients/f8-clients-4-the-events-stopped-at-a-payout.md)
+- [A download waited for an hour for a silent gateway (f8-public-1)](clients/f8-public-1-a-download-waited-for-ever.md)
+- [A shared folder did not know what `32b0f75c` paid later (f8-turnkeys-4)](clients/f8-turnkeys-4-a-shared-folder-forgot.md)
 
 ## Clocks
 
@@ -272,6 +290,8 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Forgetting the token in mid-step froze the gate in every tab (turnstiles-8)](console/turnstiles-8-a-forgotten-token-froze-the-gate.md)
 - [The console spent a ride behind another of its pages](console/a-ride-behind-another-page.md)
 - [The console called an honoured fare paid](console/an-honoured-fare-was-called-paid.md)
+- [A reload hid a fare that was still open (f8-console-1, f8-console-2)](console/f8-console-1-and-2-a-reload-hid-a-fare.md)
+- [The console's words outlived their cause (f8-console-3 to f8-console-6)](console/f8-console-3-to-6-stale-words.md)
 
 ## Continuity
 
@@ -311,6 +331,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A disk with no room for a second snapshot keeps its log (core-x1)](disks/core-x1-no-room-for-a-snapshot.md)
 - [The newest segment's unreadable pages were overwritten (review-3)](disks/review-3-the-current-segments-unreadable-pages.md)
 - [Saved changes hid a hole in the log, and a low disk deleted them (f8-core-1)](disks/f8-core-1-changes-hid-a-hole.md)
+- [A seccomp filter aborted a validator (U26)](disks/U26-a-ring-that-cannot-be-used.md)
 
 ## Export
 
@@ -430,6 +451,17 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A gate on a read-only disk opened again and again (f8-stiles-6)](gates/f8-stiles-6-a-read-only-gate-opened-again.md)
 - [The Java example gave every ride away (f8-stiles-7)](gates/f8-stiles-7-the-java-gate-gave-rides-away.md)
 - [A balance just after `give-back` lacked the refund (f8-reads-x1)](gates/f8-reads-x1-a-balance-after-give-back.md)
+- [A hung gateway behind nginx lost fares (U27)](gates/U27-a-hung-gateway-behind-nginx.md)
+- [A fare that was never sent was never settled (U31)](gates/U31-a-fare-that-was-never-sent.md)
+- [A gate turned to its spare late after a slow spell (U40)](gates/U40-a-late-hedge-after-a-slow-spell.md)
+- [A token's share counted requests, and not fares (f8-clerks-3, f8-clerks-4)](gates/f8-clerks-3-and-4-a-share-counted-requests.md)
+- [A quiet gate stopped turning to its spare (f8-clients-11)](gates/f8-clients-11-a-quiet-gate-stopped-hedging.md)
+- [A read of the certificate that hung stopped all handshakes (f8-gateway-6)](gates/f8-gateway-6-a-hung-certificate-file.md)
+- [A gateway waited far beyond `wait_ms` (f8-gateway-9)](gates/f8-gateway-9-waits-beyond-wait-ms.md)
+- [A gate took a proxy that was not for it (f8-outside-8)](gates/f8-outside-8-a-gate-took-any-proxy.md)
+- [The C library opened over 5 s after the tap (f8-turnkeys-3)](gates/f8-turnkeys-3-the-c-library-opened-late.md)
+- [A gate whose clock was behind opened for a refunded fare (f8-turnkeys-5)](gates/f8-turnkeys-5-a-slow-clock-opened-for-a-refunded-fare.md)
+- [A hold's debits were not refunded after a recovery (f8-turnkeys-6, f8-turnkeys-7)](gates/f8-turnkeys-6-and-7-holds-across-a-recovery.md)
 
 ## History
 
@@ -453,6 +485,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A day that the ledger had begun was empty (f8-skew-1)](history/f8-skew-1-a-day-that-the-ledger-had-begun.md)
 - [A feed from a time skipped movements after a move (f8-skew-2)](history/f8-skew-2-a-feed-from-a-time-after-a-move.md)
 - [A dead shard stopped the feeds of healthy ones (f8-ushers-1, f8-ushers-3)](history/f8-ushers-1-a-dead-shard-stopped-feeds.md)
+- [After a move, a movement was dated before an earlier page's `as_of` (f8-auditors-2)](history/f8-auditors-2-a-movement-before-as-of.md)
 
 ## Keys
 
@@ -465,6 +498,9 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A move at midnight renews a card's limit (f8-wardens-1)](keys/f8-wardens-1-a-move-renews-a-cards-limit.md)
 - [`collect` counted what another payee got (f8-porters-1)](keys/f8-porters-1-collect-counted-another-payees-money.md)
 - [A rider took a mandate's idempotency key (f8-porters-2)](keys/f8-porters-2-a-rider-took-a-mandates-idempotency-key.md)
+- [`collect` counted what the account's earlier key paid a friend (f8-clerks-1)](keys/f8-clerks-1-collect-counted-a-debit-before-set-key.md)
+- [A paid debit's retry was `key-reused` after a change of key (f8-clerks-5)](keys/f8-clerks-5-a-paid-debit-was-key-reused.md)
+- [An old order was paid again with its legs swapped (f8-turnkeys-10)](keys/f8-turnkeys-10-an-old-order-with-its-legs-swapped.md)
 
 ## Leaders
 
@@ -485,6 +521,11 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Governance deposed honest leaders for reports that were final (leaders-x15)](leaders/leaders-x15-blamed-for-a-final-report.md)
 - [Under a short timeout, governance deposed honest leaders for ever (leaders-x16)](leaders/leaders-x16-short-timeouts-and-gathered-reports.md)
 - [Blocks that were set far apart had honest leaders deposed for ever (leaders-x20)](leaders/leaders-x20-blocks-set-too-far-apart.md)
+- [Leaders changed over and over (U61)](leaders/U61-leaders-change-over-and-over.md)
+- [A first leader that restarted was never given the lead back (f8-core-2)](leaders/f8-core-2-the-lead-is-never-handed-back.md)
+- [A leader with a wrong clock cost 260 to 370 ms, for 170 (f8-liars-3)](leaders/f8-liars-3-a-leader-with-a-wrong-clock.md)
+- [A late certificate gave a mute leader 1.5 s (f8-liars-5)](leaders/f8-liars-5-a-late-certificate.md)
+- [On links of 300 ms or more, honest leaders were deposed over and over (f8-liars-6)](leaders/f8-liars-6-long-links.md)
 
 ## Money
 
@@ -608,6 +649,13 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Three ways in which the scheme mispriced a ride (f8-stiles-3, 4 and 8)](office/f8-stiles-3-4-8-the-schemes-rides.md)
 - [A gateway decided until when a closed card was good (f8-stiles-9)](office/f8-stiles-9-a-gateway-dated-a-closed-card.md)
 - [A payout's key was written too early (f8-porters-4, f8-porters-5)](office/f8-porters-4-5-a-payouts-key-came-too-early.md)
+- [TypeScript called a paid payout `declined` (f8-auditors-1, f8-turnkeys-9)](office/f8-auditors-1-typescript-called-a-paid-payout-declined.md)
+- [An old reading passed for the present (f8-auditors-3, f8-auditors-4)](office/f8-auditors-3-and-4-an-old-reading-passed-for-the-present.md)
+- [A keyed payout that was prepared twice at once was `declined` (f8-clerks-2)](office/f8-clerks-2-a-keyed-payout-twice-at-once.md)
+- [One call of the signer command stopped the refund service (f8-outside-1)](office/f8-outside-1-a-signer-stops-the-refund-service.md)
+- [TypeScript refunded without the archive that it had (f8-turnkeys-1, f8-turnkeys-2)](office/f8-turnkeys-1-and-2-typescript-went-without-its-archive.md)
+- [A frozen account's card was called good (f8-turnkeys-x1)](office/f8-turnkeys-x1-a-frozen-accounts-card-was-good.md)
+- [A fare that was paid back between two recoveries was refunded again (f8-vaulters-5, f8-turnkeys-8)](office/f8-vaulters-5-paid-back-between-two-recoveries.md)
 
 ## Operators
 
@@ -644,6 +692,13 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A gateway that restarted without its issuers refused every gate, and was ready (depots-9)](operators/depots-9-a-restart-hid-a-missing-file.md)
 - [`admin upgrade` did not notice validators that knew only rules 6 (U6)](operators/u6-an-upgrade-beside-rules-6.md)
 - [Sixteen places where two documents disagreed](operators/documents-that-disagreed.md)
+- [A refund service with the wrong key was ready (U30)](operators/U30-a-refund-service-with-the-wrong-key-was-ready.md)
+- [Messages and exit codes that misled (U46, and the pilot's table)](operators/U46-messages-and-codes-that-misled.md)
+- [Three answers were lost, cut, or had no code (f8-gateway-10)](operators/f8-gateway-10-three-edges-of-http.md)
+- [A chain that had expired was served, and was ready (f8-gateway-13)](operators/f8-gateway-13-an-expired-chain-was-ready.md)
+- [A healthy network paged for ever (f8-newcomer-4)](operators/f8-newcomer-4-a-healthy-network-paged-for-ever.md)
+- [Analysts could not read the views (f8-outside-6)](operators/f8-outside-6-analysts-could-not-read-the-views.md)
+- [An upgrade went ahead past an old validator that was only slow (f8-archive-x3)](operators/f8-x3-a-slow-old-validator.md)
 
 ## Promises
 
@@ -774,6 +829,17 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Two seats that returned cost a shard its leader (stops-x42)](stops/stops-x42-two-seats-that-return.md)
 - [Gateways took a short stall for a surge (stops-x43)](stops/stops-x43-a-short-stall-looked-like-a-surge.md)
 - [Liars that kept a view's start cost a second change of view (stops-x44)](stops/stops-x44-a-views-start-is-asked-of-liars.md)
+- [Direct ballots filled the validators' links (U22)](stops/U22-ballots-fill-the-links.md)
+- [A flood beside a lying leader cost riders their fares (U25)](stops/U25-a-flood-beside-a-liar.md)
+- [Three figures were worse than `054f3004`'s (U41)](stops/U41-worse-than-the-release-before.md)
+- [Two mute liars and one slow disk stopped a shard (f8-liars-1)](stops/f8-liars-1-two-mute-liars-and-a-slow-disk.md)
+- [A disk at 650 ms stopped a shard, and one at 900 did not (f8-liars-2)](stops/f8-liars-2-a-disk-just-too-quick-to-crawl.md)
+- [Clocks within 5 s turned slow disks into a stop of 32 to 47 s (f8-liars-4)](stops/f8-liars-4-clocks-apart-and-slow-disks.md)
+- [A full backlog to one shard turned away fares between healthy ones (f8-limits-1)](stops/f8-limits-1-a-full-backlog-turned-away-other-fares.md)
+- [Fares of empty accounts got funded riders turned away (f8-limits-2)](stops/f8-limits-2-empty-accounts-turned-away-funded-riders.md)
+- [One token's resends got other tokens' new fares turned away (f8-limits-3, f8-gateway-8)](stops/f8-limits-3-resends-turned-away-new-fares.md)
+- [Full links send the lead round, and riders wait seconds (stops-x50)](stops/stops-x50-full-links-send-the-lead-round.md)
+- [What two tests found in the changes to hedges, refusals and patience (f8-stormers-1 to 5, f8-riders-1 to 5)](stops/f8-stormers-and-riders.md)
 
 ## Tables
 
@@ -818,3 +884,4 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A test flipped a bit in a batch that was not the newest (f8-tests-x1)](tests/f8-tests-x1-a-flipped-batch-that-was-not-the-newest.md)
 - [A second reading of the tests that were replaced for rules 9](tests/replaced-for-rules-9.md)
 - [The linter crawled the folders of running tests (f8-tests-x2)](tests/f8-tests-x2-the-linter-crawled-the-tests-folders.md)
+- [Archive tests failed when they shared a process (f8-archive-x4)](tests/f8-x4-a-child-kept-the-records-lock.md)

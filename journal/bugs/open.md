@@ -15,7 +15,8 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 - [U9](office/U9-restored-books-lack-rides.md): the scheme's restored books let a rider pass the cap. The fix is partial.
 - [f8-stiles-2](python/f8-stiles-2-a-false-token-is-handed-on.md): the command's token file keeps a gateway's false height. The SDKs are mended.
 - [f8-migration-x1](archive/f8-migration-x1-migrated-history-outlasts-the-limit.md): migrated history outlasts `--delete-after`.
-- [stops-x41](stops/stops-x41-a-starved-leader-that-is-kept.md): with a long timeout, a starved leader that is kept turns fares away for a moment. A fix is known.
+- [stops-x50](stops/stops-x50-full-links-send-the-lead-round.md): leaders that fill their links are changed. A fix failed.
+- [U61](leaders/U61-leaders-change-over-and-over.md): a move over thin links changes leaders. A fix failed.
 - [N4](stops/N4-a-long-overload-changes-leaders.md): a long overload changes honest leaders. A fix failed, or is partial.
 - [stops-x40](stops/stops-x40-growth-after-an-outage.md): honest leaders are changed after an outage. No fix is known.
 - [K52](stops/K52-snapshots-on-a-shared-disk.md): snapshots on a shared disk slow votes. A fix failed, or is partial.
@@ -67,8 +68,6 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 
 The other known issues have none. [A second reading](tests/replaced-for-rules-9.md) has a fix to try for K1, K13, K32, keys-2, rescue-x6, U2, U12, U15, U19 and U36. These entries have their runs:
 
-- [a backup that is copied over a filled hole](archive/f8-cellarers-6-a-backup-over-a-filled-hole.md);
-- [many gateways, whose direct ballots fill the links](../measurements/where-the-time-goes.md#many-gateways-fill-the-links);
-- [a flood beside liars on a full machine](../decisions/pacing-by-the-run-queue.md#a-flood-beside-liars);
-- [gates that turn to their spare late](../decisions/hedges-at-the-gate.md);
+- [a starved server beside full links, and many hand-backs at once](../measurements/round-the-slow-host.md#what-gave-way);
+- [what tests of the changes to hedges, refusals and patience left open](stops/f8-stormers-and-riders.md);
 - [the slow restart of a large validator](../measurements/large-shards.md).

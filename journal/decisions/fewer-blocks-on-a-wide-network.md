@@ -66,3 +66,17 @@ On the virtual clock, `32b0f75c` and `77ee07ed`, which has other changes to the 
 | two seats cut off and a third's syncs of 100 ms, at 4,200 a second | none given up in ten seeds | 366 and 300 of 29,000, in two of ten | not traced. It is not the window's further light round |
 
 On separate machines, rush hour took 0.85 of `32b0f75c`'s CPU, with a p99 of 110 to 116 for 137 to 151. That build, `b370c0ca`, also has quicker hedges. **So the aim of 0.8 is missed there.**
+
+## In turn with `32b0f75c`
+
+`calm.py` on a quiet 32-core EPYC, with `--profile measure` and the switches. Each run offers 20,000 fares a second for 15 s. None lost a fare.
+
+| | p50, ms | p99 | Validators' µs a fare | Gateways' | Packets a fare | Blocks, ms apart |
+|---|---|---|---|---|---|---|
+| `32b0f75c` | 54, 54, 53 | 71, 70, 73 | 776, 773, 770 | 159 | 12.6 | 15 |
+| all fixes since, without these two changes | 54 | 73 | 772 | 159 | 12.3 | 15 |
+| with no second round for a far seat | 52, 54 | 71, 74 | 762, 750 | 165 | 11.1 | 12 |
+| **and with the wider interval** | 52, 52, 52 | 70, 73, 70 | 736, 729, 728 | 163 | 11.0 | 14 |
+
+**The p99 is no worse, but the CPU is 0.94 of `32b0f75c`'s, and the aim was 0.8.** The other fixes cost a fare nothing. The wider interval only takes back what the spared rounds gave the pacer to spend.
+Blocks would have to be about 20 ms apart or more. A weight of five would give 20 here, but also 18 ms on an idle machine, and has not run on a quiet host.

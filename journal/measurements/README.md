@@ -38,6 +38,7 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [the-labs-gates.md](the-labs-gates.md) | more gates in the lab, and what they cost |
 | [whole-path-on-many-machines.md](whole-path-on-many-machines.md) | 210,000 gates, 28 gateways, 21 servers and two archives, and what they showed |
 | [the-gateway-read-and-fuzzed.md](the-gateway-read-and-fuzzed.md) | a second reading of the HTTP server, the fuzzers' runs, and what a gateway costs |
+| [round-the-slow-host.md](round-the-slow-host.md) | rush hour on many machines in turn with `32b0f75c`, its phases, and what gave way at 100,000 a second |
 | [where-the-time-goes.md](where-the-time-goes.md) | each phase of a fare beside the hardware's limit, on one machine and at full size |
 | [what-binds-rush-hour.md](what-binds-rush-hour.md) | each missed target of the validators, and what stands in its way |
 | [closing-figures.md](closing-figures.md) | in turn with `054f3004`, CometBFT and the floor: the runs behind the benchmarks |
