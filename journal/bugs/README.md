@@ -885,3 +885,4 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A second reading of the tests that were replaced for rules 9](tests/replaced-for-rules-9.md)
 - [The linter crawled the folders of running tests (f8-tests-x2)](tests/f8-tests-x2-the-linter-crawled-the-tests-folders.md)
 - [Archive tests failed when they shared a process (f8-archive-x4)](tests/f8-x4-a-child-kept-the-records-lock.md)
+- [A second reading of the tests that changed with hedges, refusals, patience and ballots](tests/changed-with-patience-and-hedges.md)

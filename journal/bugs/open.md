@@ -66,7 +66,7 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 
 ## Without an id or a test
 
-The other known issues have none. [A second reading](tests/replaced-for-rules-9.md) has a fix to try for K1, K13, K32, keys-2, rescue-x6, U2, U12, U15, U19 and U36. These entries have their runs:
+The other known issues have none. [A second reading](tests/replaced-for-rules-9.md) has a fix to try for K1, K13, K32, keys-2, rescue-x6, U2, U12, U15, U19 and U36. [Another](tests/changed-with-patience-and-hedges.md) lists the tests that got weaker. These entries have their runs:
 
 - [a starved server beside full links, and many hand-backs at once](../measurements/round-the-slow-host.md#what-gave-way);
 - [what tests of the changes to hedges, refusals and patience left open](stops/f8-stormers-and-riders.md);

@@ -69,10 +69,11 @@ fn full_links_keep_a_short_queue() {
             figures.violations.is_empty() && figures.final_per_s >= 2_500.0 && figures.view_changes <= 8,
             "{figures}"
         );
-        p99 <= 380.0 && figures.window_entries["median"] < 512
+        assert!(p99 <= 700.0 && figures.window_entries["median"] < 512, "{figures}");
+        p99 <= 380.0
     };
     let short = (1..=12).filter(is_short).count();
-    assert!(short >= 4, "only {short} of 12 seeds keep a short queue");
+    assert!(short >= 9, "only {short} of 12 seeds keep a short queue");
     expected_failure("stops-x50", "a long queue", || assert!(short == 12, "some seeds have a long queue"));
 }
 
